@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_shard::Page;
 
+use super::backlog_pacer::BacklogPacer;
 use crate::effect::ConnectionId;
 
 /// A catch-up of at most this many envelopes needs a page or two, and is urgent.
@@ -24,13 +25,6 @@ const MAX_PAGE_COUNTS: [usize; 2] = [24, 3];
 const BACKLOG_PAGE_FACTOR: usize = 3;
 /// Backlogs wait while the rounds take longer than this. A delivery passes about eight rounds.
 const MAX_ROUND_TIME: Duration = Duration::from_millis(4);
-/// The time between two pages of backlogs is what the commits of sends take above this. The length of a round does not
-/// show the queues that pages cause in the network, the disk or the followers.
-const TARGET_COMMIT_TIME: Duration = Duration::from_millis(10);
-/// The commit time is forgotten after this long without a send.
-const COMMIT_TIME_LIFETIME: Duration = Duration::from_millis(250);
-/// Backlogs nevertheless get a page this often, so that they progress on an overloaded node.
-const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 enum Priority {
@@ -51,10 +45,7 @@ pub struct CatchUpQueue {
     pages: Vec<(ConnectionId, Page)>,
     /// A moving average over about four rounds.
     round_time: Duration,
-    /// A moving average over about 16 sends.
-    commit_time: Duration,
-    last_commit_at: Instant,
-    last_backlog_page_at: Instant,
+    pacer: BacklogPacer,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +56,7 @@ enum State {
 
 impl CatchUpQueue {
     pub fn new(now: Instant) -> Self {
-        let (waiting_ids, page_counts, states, pages, round_time, commit_time) = Default::default();
+        let (waiting_ids, page_counts, states, pages, round_time) = Default::default();
         Self {
             waiting_ids,
             backlogs_by_length: BTreeSet::new(),
@@ -74,9 +65,7 @@ impl CatchUpQueue {
             states,
             pages,
             round_time,
-            commit_time,
-            last_commit_at: now,
-            last_backlog_page_at: now,
+            pacer: BacklogPacer::new(now),
         }
     }
 
@@ -111,7 +100,7 @@ impl CatchUpQueue {
             && let Some(connection_id) = self.start_page_read(Priority::Backlog)
         {
             page_reads.push((connection_id, BACKLOG_PAGE_FACTOR));
-            self.last_backlog_page_at = now;
+            self.pacer.record_page(now);
             self.started_backlog_page_count += 1;
         }
         page_reads
@@ -142,15 +131,17 @@ impl CatchUpQueue {
 
     /// Records the time from the submission of a send until its acceptance.
     pub fn record_commit_time(&mut self, commit_time: Duration, now: Instant) {
-        let commit_time = commit_time.min(TARGET_COMMIT_TIME + MAX_BACKLOG_PAGE_INTERVAL);
-        (self.commit_time, self.last_commit_at) = ((self.estimate_commit_time(now) * 15 + commit_time) / 16, now);
+        self.pacer.record_commit_time(commit_time, now);
     }
 
-    /// Returns when the next page may start, if connections wait and no page is in progress, whose result would start a round.
+    /// Returns when the next page may start, unless that needs the result of another, which starts a round.
     pub fn find_page_deadline(&self, now: Instant) -> Option<Instant> {
-        let has_urgent_page = !self.waiting_ids[Priority::Urgent as usize].is_empty();
-        (self.page_counts == [0, 0] && !self.states.is_empty())
-            .then(|| if has_urgent_page { now } else { self.compute_backlog_page_time(now).max(now) })
+        let can_start =
+            |index: usize| !self.waiting_ids[index].is_empty() && self.page_counts[index] < MAX_PAGE_COUNTS[index];
+        if can_start(Priority::Urgent as usize) {
+            return Some(now);
+        }
+        can_start(Priority::Backlog as usize).then(|| self.compute_backlog_page_time(now).max(now))
     }
 
     /// Returns the time of the connection's request, if it was waiting. The caller replaces its state.
@@ -164,16 +155,7 @@ impl CatchUpQueue {
     }
 
     fn compute_backlog_page_time(&self, now: Instant) -> Instant {
-        let interval = if self.round_time > MAX_ROUND_TIME {
-            MAX_BACKLOG_PAGE_INTERVAL
-        } else {
-            self.estimate_commit_time(now).saturating_sub(TARGET_COMMIT_TIME)
-        };
-        self.last_backlog_page_at + interval
-    }
-
-    fn estimate_commit_time(&self, now: Instant) -> Duration {
-        if now < self.last_commit_at + COMMIT_TIME_LIFETIME { self.commit_time } else { Duration::ZERO }
+        self.pacer.find_page_time(self.round_time > MAX_ROUND_TIME, now)
     }
 
     fn start_page_read(&mut self, priority: Priority) -> Option<ConnectionId> {
@@ -197,6 +179,7 @@ impl CatchUpQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::devices::backlog_pacer::MAX_PAGE_INTERVAL;
 
     fn queue_backlogs(backlog_count: u64, now: Instant) -> CatchUpQueue {
         let mut queue = CatchUpQueue::new(now);
@@ -216,28 +199,23 @@ mod tests {
         queue.record_round_time(10 * MAX_ROUND_TIME);
         queue.request_page(ConnectionId(100), MAX_URGENT_COUNT, false, now);
         assert_eq!(start_page_reads(&mut queue, now), [100]);
-        assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
+        assert_eq!(start_page_reads(&mut queue, now + MAX_PAGE_INTERVAL), [1]);
     }
 
     #[test]
-    fn slow_commits_space_the_pages_of_backlogs_until_the_sends_end() {
+    fn sends_space_the_pages_of_backlogs_but_not_urgent_ones() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
         assert_eq!(start_page_reads(&mut queue, now), [0]);
-        queue.finish_page_read(ConnectionId(0));
-        (0..100).for_each(|_| queue.record_commit_time(TARGET_COMMIT_TIME, now));
         assert_eq!(queue.find_page_deadline(now), Some(now));
 
-        (0..100).for_each(|_| queue.record_commit_time(TARGET_COMMIT_TIME + Duration::from_millis(20), now));
+        queue.record_commit_time(Duration::from_millis(30), now);
         let deadline = queue.find_page_deadline(now).unwrap();
-        assert_eq!((deadline - now).as_millis(), 19);
+        assert!(deadline > now);
         queue.request_page(ConnectionId(100), MAX_URGENT_COUNT, false, now);
         assert_eq!(queue.find_page_deadline(now), Some(now));
         assert_eq!(start_page_reads(&mut queue, now), [100]);
         assert_eq!(start_page_reads(&mut queue, deadline), [1]);
-
-        let now = now + COMMIT_TIME_LIFETIME;
-        assert_eq!((0..2).flat_map(|_| start_page_reads(&mut queue, now)).collect::<Vec<_>>(), [2, 3]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod account_events;
 mod activity_queue;
 mod admission;
+mod backlog_pacer;
 mod capacity;
 mod catch_up;
 mod connection;
