@@ -101,7 +101,7 @@ impl ShardPage {
 /// Writes the checkpoints of `shards` in `view` to `output`. It blocks, in bounded memory.
 ///
 /// With a snapshot of the store as `view`, the node may continue to run. Entries after each shard's last checkpoint
-/// are not included, so write checkpoints first.
+/// are not included, so write checkpoints first. The snapshot gives up the files of the other shards.
 pub fn write_backup(
     view: &dyn StoreView,
     shards: impl IntoIterator<Item = ShardId>,
@@ -124,6 +124,7 @@ pub fn write_backup_with_log(
         has_files |= !record.region().list_files(view, &[], None)?.is_empty();
         replicas.push((shard, record, suffix));
     }
+    view.pin_files(&|key| replicas.iter().any(|(_, record, _)| record.region().contains_store_key(key)))?;
     output.write_all(if has_files { MAGIC } else { MAGIC_WITHOUT_FILES })?;
     write_frame(&[if has_files { &MAGIC[..] } else { &[] }, &cluster_id.0].concat(), output)?;
     let mut summaries = Vec::new();

@@ -135,6 +135,11 @@ impl StateRegion {
         Ok(())
     }
 
+    /// Whether the store's `key` is one of the region.
+    pub fn contains_store_key(self, key: &[u8]) -> bool {
+        key.strip_prefix(&self.to_prefix()).is_some_and(|key| self.contains_key(key))
+    }
+
     /// A key that is too short for a hash belongs to the region that it sorts into.
     fn contains_key(self, key: &[u8]) -> bool {
         let fields = key.get(1..).unwrap_or_default();

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
 use crate::metadata::{self, Manifest, SyncCounter, WriteCounts};
+use crate::space_reservation::SpaceReservation;
 
 /// The file whose presence makes the next start treat the disk as corrupt. It contains the cause.
 pub(crate) const CORRUPTION_MARKER_NAME: &str = "corrupt";
@@ -20,6 +21,7 @@ pub(crate) struct DiskState {
     pub has_failed_commit: AtomicBool,
     /// The end and the duration of the last WAL append.
     pub last_append: Mutex<Option<(Instant, Duration)>>,
+    pub reservation: Arc<SpaceReservation>,
     runtime_directory: Arc<dyn Directory>,
     manifest: Mutex<Manifest>,
     counter: Mutex<CounterState>,
@@ -43,6 +45,7 @@ impl DiskState {
             data_directory,
             has_failed_commit: AtomicBool::new(false),
             last_append: Mutex::default(),
+            reservation: Arc::default(),
             runtime_directory,
             manifest: Mutex::new(manifest),
             counter: Mutex::new(counter),

@@ -37,6 +37,7 @@ mod owner;
 mod prefetch;
 mod segmented_map;
 mod simulation;
+mod space_reservation;
 mod storage;
 mod store;
 mod wal;
@@ -53,7 +54,8 @@ pub use segmented_map::SegmentedMap;
 pub use simulation::{DiskImage, MachineImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
-    FileWriter, FullDiskAction, KeyVisitor, MAX_KEY_BYTES, MemoryStore, PAGE_CONTENT_BYTES, RESERVED_KEY_PREFIX,
-    ScanVisitor, Store, StoreView, StoredFile, Value, WriteBatch, split_value_header, write_value_header,
+    FilePin, FileWriter, FullDiskAction, KeyVisitor, MAX_KEY_BYTES, MemoryStore, PAGE_CONTENT_BYTES,
+    RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, StoredFile, Value, WriteBatch, split_value_header,
+    write_value_header,
 };
 pub use wal::{MAX_RECORD_BYTES, Wal, WalPosition};

@@ -112,6 +112,17 @@ impl Storage {
         self.state.record_failure(error);
     }
 
+    /// Makes new WAL segments, and files with [`crate::FullDiskAction::Fail`], leave `commit_bytes` of free space to the
+    /// commits in progress, and up to `margin_bytes` to later ones.
+    pub fn reserve_space(&self, commit_bytes: u64, margin_bytes: u64) {
+        self.state.reservation.set_bytes(commit_bytes, margin_bytes);
+    }
+
+    /// Reads the free space, which the file system has in memory.
+    pub fn read_available_bytes(&self) -> Result<u64> {
+        Ok(self.state.data_directory.read_space()?.available_bytes)
+    }
+
     /// Durably creates the file `name` in the data directory, with the output of `write`. It blocks. A reset of the
     /// disk leaves the file.
     pub fn write_auxiliary_file<E: From<StorageError> + From<std::io::Error>>(

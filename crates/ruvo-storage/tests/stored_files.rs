@@ -234,3 +234,44 @@ fn salvage_finds_a_file_by_its_key_if_the_list_of_files_is_damaged() {
     assert!(!source.copy_files(b"a", b"z", &MemoryStore::default(), add_copy).unwrap());
     assert_eq!(copies, [(b"key".to_vec(), b"contents".to_vec())]);
 }
+
+#[test]
+fn pinned_snapshot_keeps_only_the_files_that_it_reads() {
+    let disk = SimulatedDisk::new(1);
+    let store = disk.open().unwrap().store;
+    ["a", "b"].into_iter().for_each(|key| put_file(&*store, key, key.as_bytes()));
+    let (snapshot, list_pins) = (store.snapshot(), || {
+        Vec::from_iter(store.list_files(&[], &[0xff]).unwrap().iter().map(|(_, file)| file.is_pinned()))
+    });
+    snapshot.pin_files(&|key| key == b"a").unwrap();
+    assert_eq!(list_pins(), [true, false]);
+
+    put_file(&*store, "b", b"c");
+    assert_eq!((count_files(&disk), read_model(&*snapshot)), (2, Model::from([("a".into(), b"a".to_vec())])));
+    drop(snapshot);
+    assert_eq!(list_pins(), [false, false]);
+}
+
+#[test]
+fn wal_and_merges_leave_the_reserved_space_to_a_commit() {
+    const COMMIT_BYTES: usize = 3 << 20;
+    const MARGIN_BYTES: u64 = 1 << 20;
+    let disk = SimulatedDisk::new(1);
+    let storage = disk.open().unwrap();
+    disk.set_available_bytes(Some(5 << 20));
+    storage.reserve_space(COMMIT_BYTES as u64, MARGIN_BYTES);
+    assert!(write_file(&*storage.store, &vec![0; 4 << 20]).unwrap_err().is_disk_full());
+    storage.store.commit(WriteBatch::new()).unwrap();
+
+    let mut early_record_count = 0;
+    while !storage.wal.is_exhausted() {
+        storage.wal.append(&[[0; 1_000]]).unwrap();
+        early_record_count += 1;
+    }
+    assert!(
+        early_record_count > 500 && storage.read_available_bytes().unwrap() > COMMIT_BYTES as u64 + MARGIN_BYTES / 2
+    );
+    // A simulated disk fails a write that would wait.
+    while storage.wal.append(&[[0; 1_000]]).is_ok() {}
+    assert!(storage.read_available_bytes().unwrap() > COMMIT_BYTES as u64);
+}

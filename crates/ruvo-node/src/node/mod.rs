@@ -104,7 +104,7 @@ impl Node {
         check_cluster_map(&context.cluster_map, node_id)?;
         let mut node = Self {
             routes: Routes::new(&context),
-            shards: Shards::new(&context, restored_accounts, storage.store),
+            shards: Shards::new(&context, restored_accounts, storage),
             control,
             devices: Devices::new(&mut context),
             context,

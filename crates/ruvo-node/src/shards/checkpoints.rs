@@ -58,6 +58,7 @@ impl Shards {
 
 impl ShardsView<'_> {
     pub fn advance_checkpoints(&mut self) {
+        self.read_disk_space();
         let (now, limit) = (self.context.now.instant, self.context.options.checkpoint_bytes);
         let (mut modified_bytes, mut total_bytes, mut retained_bytes) = (0, 0, 0);
         for sizes in self.state.replicas.values().map(|replica| replica.shard.get_sizes()) {

@@ -109,11 +109,22 @@ impl ShardsView<'_> {
         }
     }
 
+    /// Reads the free space of a tight disk, for the checkpoints and snapshots of this round. The reports can be late.
+    pub(super) fn read_disk_space(&mut self) {
+        let Some(is_tight) = self.state.disk_budget.as_ref().map(DiskBudget::is_tight) else { return };
+        // The thread that reports the free space logs a failed reading.
+        let available_bytes = is_tight.then(|| self.state.storage.read_available_bytes().ok()).flatten();
+        let current_bytes =
+            available_bytes.map_or(u64::MAX, |it| it.saturating_sub(self.state.count_unstored_bytes().0));
+        self.state.disk_budget.iter_mut().for_each(|budget| budget.current_bytes = current_bytes);
+    }
+
     /// Counts the applied envelopes against the free space. Returns whether the level changed, which it tells the peers.
     pub(super) fn update_disk_level(&mut self) -> bool {
-        let (_, pending_bytes) = self.state.count_unstored_bytes();
+        let (writing_bytes, pending_bytes) = self.state.count_unstored_bytes();
         let Some(budget) = &mut self.state.disk_budget else { return false };
         budget.pending_bytes = pending_bytes;
+        self.state.storage.reserve_space(writing_bytes, budget.get_margin_bytes());
         let (remaining_bytes, min_free_bytes) = (budget.get_remaining_bytes(), budget.min_free_bytes);
         // A replica that drops appends misses the trims that cancel `pending_bytes`, so those count only once memory is exhausted.
         let writable_bytes = if budget.is_memory_exhausted { remaining_bytes } else { budget.projected_bytes };

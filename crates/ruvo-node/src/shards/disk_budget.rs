@@ -15,12 +15,16 @@ const FAN_OUT_WINDOW: Duration = Duration::from_millis(500);
 const MIN_LARGE_FAN_OUT_BYTES: u64 = 1 << 20;
 /// Below this, a commit uses the reserve of the store, which is left to deletions.
 const MIN_CHECKPOINT_SPACE_BYTES: u64 = 1 << 20;
+/// With more than this multiple of `min_free_bytes`, no writer takes the free space between two reports.
+const AMPLE_SPACE_FACTOR: u64 = 4;
 
 pub struct DiskBudget {
     /// The free space below which the disk is low.
     pub min_free_bytes: u64,
     /// The free space once the checkpoints that are being written are complete.
     pub projected_bytes: u64,
+    /// A lower bound of `projected_bytes` from a reading in this round, or `u64::MAX` while the space is ample.
+    pub current_bytes: u64,
     /// The envelopes of the checkpoints that are not being written yet.
     pub pending_bytes: u64,
     /// Whether the checkpoints that are compact or wait for space have used all memory for unstored changes.
@@ -41,6 +45,7 @@ impl DiskBudget {
         Self {
             min_free_bytes: 0,
             projected_bytes: u64::MAX,
+            current_bytes: u64::MAX,
             pending_bytes: 0,
             is_memory_exhausted: false,
             has_waiting_checkpoint: false,
@@ -69,8 +74,19 @@ impl DiskBudget {
 
     /// Whether a checkpoint with `envelope_bytes` leaves the space for the WAL and for the checkpoints that delete them.
     pub fn can_write(&self, envelope_bytes: u64) -> bool {
-        self.projected_bytes >= MIN_CHECKPOINT_SPACE_BYTES
-            && envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
+        let free_bytes = self.projected_bytes.min(self.current_bytes);
+        free_bytes >= MIN_CHECKPOINT_SPACE_BYTES
+            && envelope_bytes <= free_bytes - self.get_margin_bytes().min(free_bytes / 2)
+    }
+
+    /// The space that large writes leave to the commits that delete data.
+    pub fn get_margin_bytes(&self) -> u64 {
+        self.min_free_bytes / 4
+    }
+
+    /// Whether a late report could hide that the margin is gone.
+    pub fn is_tight(&self) -> bool {
+        self.get_remaining_bytes() < self.min_free_bytes.saturating_mul(AMPLE_SPACE_FACTOR)
     }
 
     /// Whether all pending copies leave the disk normal, or `copied_bytes` of them leave it not full and free exhausted
@@ -84,13 +100,19 @@ impl DiskBudget {
 
     /// Returns what replication leaves to the checkpoints that delete data.
     pub fn get_reserve(&self) -> DiskReserve {
-        let Self { projected_bytes, min_free_bytes, has_waiting_checkpoint, .. } = *self;
-        let (reserved_bytes, non_full_bytes) = (min_free_bytes / 4, min_free_bytes / 8 * 5);
-        DiskReserve { free_bytes: projected_bytes, reserved_bytes, non_full_bytes, has_waiting_checkpoint }
+        let Self { projected_bytes, current_bytes, min_free_bytes, has_waiting_checkpoint, .. } = *self;
+        let (reserved_bytes, non_full_bytes) = (self.get_margin_bytes(), min_free_bytes / 8 * 5);
+        DiskReserve {
+            free_bytes: projected_bytes.min(current_bytes),
+            reserved_bytes,
+            non_full_bytes,
+            has_waiting_checkpoint,
+        }
     }
 
     pub fn start_write(&mut self, envelope_bytes: u64) {
         self.projected_bytes = self.projected_bytes.saturating_sub(envelope_bytes);
+        self.current_bytes = self.current_bytes.saturating_sub(envelope_bytes);
     }
 
     /// Returns the delay until the next attempt if the copies of recent sends of this kind may have used the headroom.
@@ -133,6 +155,15 @@ mod tests {
             budget.record_available_bytes(available_bytes, writing_bytes);
             assert_eq!(budget.get_remaining_bytes(), expected_bytes);
         }
+    }
+
+    #[test]
+    fn checkpoint_waits_for_the_space_that_other_writers_have_taken_since_the_last_report() {
+        let mut budget = DiskBudget { min_free_bytes: 50 << 20, ..DiskBudget::new(Instant::now()) };
+        budget.record_available_bytes(26 << 20, 0);
+        assert!(budget.is_tight() && budget.can_write(12 << 20));
+        budget.current_bytes = 10 << 20;
+        assert!(!budget.can_write(12 << 20) && budget.can_write(5 << 20));
     }
 
     #[test]

@@ -30,6 +30,7 @@ impl ShardsView<'_> {
     /// Starts the job of the next shard that needs one, unless one is in progress.
     pub fn start_merge(&mut self) {
         let is_disk_low = self.state.get_node_disk_level(self.context.node_id) != DiskLevel::Normal;
+        let spare_bytes = self.state.spare_disk_bytes().unwrap_or(u64::MAX);
         let (merges, replicas) = (&mut self.state.merges, &mut self.state.replicas);
         if merges.is_running {
             return;
@@ -43,6 +44,7 @@ impl ShardsView<'_> {
         if let Some(budget) = &self.state.disk_budget {
             // The other half is left to the WAL and to checkpoints. A disk is full at half of `min_free_bytes`.
             limits.max_output_bytes = budget.projected_bytes / 2;
+            limits.max_pinned_output_bytes = spare_bytes;
             limits.max_run_bytes = (budget.min_free_bytes / 2).max(budget.projected_bytes / MIN_RUN_SPACE_DIVISOR);
         }
         let start = merges.last_shard_id.map_or(Bound::Unbounded, Bound::Excluded);

@@ -36,7 +36,7 @@ use std::time::Duration;
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::Shard;
-use ruvo_storage::Store;
+use ruvo_storage::Storage;
 
 pub use self::account_state::AccountStateChange;
 use self::backlogs::BacklogTraffic;
@@ -91,8 +91,8 @@ pub struct Shards {
     last_trim_source: (ShardId, u64),
     trim_scan_count: usize,
     restored_accounts: Option<RestoredAccounts>,
-    /// For `restored_accounts`.
-    store: Arc<dyn Store>,
+    /// For `restored_accounts` and the free space.
+    storage: Storage,
 }
 
 /// The operations on [`Shards`] that need the lower layers.
@@ -103,12 +103,12 @@ pub struct ShardsView<'a> {
 }
 
 impl Shards {
-    pub fn new(context: &Context, restored_accounts: Option<RestoredAccounts>, store: Arc<dyn Store>) -> Self {
+    pub fn new(context: &Context, restored_accounts: Option<RestoredAccounts>, storage: Storage) -> Self {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
             offloading: Offloading::default(),
-            chunk_checkpoints: ChunkCheckpoints::new(Arc::clone(&store)),
+            chunk_checkpoints: ChunkCheckpoints::new(Arc::clone(&storage.store)),
             disk_levels: BTreeMap::new(),
             disk_budget: None,
             first_hashes: Arc::new([0]),
@@ -126,7 +126,7 @@ impl Shards {
             last_trim_source: (ShardId(0), 0),
             trim_scan_count: 0,
             restored_accounts,
-            store,
+            storage,
         }
     }
 

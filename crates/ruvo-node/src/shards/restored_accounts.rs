@@ -169,7 +169,7 @@ impl ShardsView<'_> {
         self.state.restored_accounts = None;
         let mut batch = WriteBatch::new();
         batch.delete(CHANGES_KEY);
-        let store = Arc::clone(&self.state.store);
+        let store = Arc::clone(&self.state.storage.store);
         self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
             store.commit(batch).map(|()| JobResult(JobOutput::AccountChangesStored))
         })));

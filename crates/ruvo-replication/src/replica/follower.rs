@@ -27,7 +27,7 @@ impl Replica {
                 || context.is_wal_overloaded()
                 || self.suspension.is_active
                 || (is_omitted && !self.is_log_only())
-                || (!entries.is_empty() && self.is_catch_up_throttled(context))
+                || (!entries.is_empty() && (self.is_catch_up_throttled(context) || self.lacks_wal_space(context)))
             {
                 return;
             }

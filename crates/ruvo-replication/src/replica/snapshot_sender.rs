@@ -215,6 +215,8 @@ impl Replica {
         self.run_job(JobQueue::StoreRead, context, move |_| {
             let record = ReplicaRecord::read(&*view, shard)?;
             let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
+            // The merges of the other shards must free their inputs during the transfer.
+            view.pin_files(&|key| record.region().contains_store_key(key))?;
             let known_files = KnownFiles { ids: &request.known_file_ids, partial_file: request.partial_file };
             let page = match request.is_log_only {
                 true => Ok(Default::default()),

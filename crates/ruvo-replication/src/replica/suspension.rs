@@ -73,6 +73,14 @@ impl Replica {
         lacks_space && !self.is_current() && self.membership.active.range().is_some()
     }
 
+    /// Whether this follower drops appends before its suspension starts, since that delay could use up the WAL's reserve.
+    pub fn lacks_wal_space(&self, context: &Context) -> bool {
+        context.is_disk_full
+            && context.storage.wal.is_exhausted()
+            && self.has_quorum_with_space()
+            && self.membership.active.range().is_some()
+    }
+
     pub fn count_uncheckpointed_bytes(&self) -> u64 {
         let log = self.log();
         log.count_bytes_after(self.checkpoint.position.index.clamp(log.base().index, log.last_index()))

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ruvo_replication::{Options, ReplicaCondition, restore_backup, write_backup};
-use ruvo_storage::{SimulatedDisk, Storage, WriteBatch};
+use ruvo_storage::{FullDiskAction, SimulatedDisk, Storage, WriteBatch};
 
 use crate::cluster::Cluster;
 use crate::scenarios::{SHARD, run_load, start_cluster, wipe_node, write_checkpoints};
@@ -53,6 +53,25 @@ fn complete_rebuild(cluster: &mut Cluster) -> u64 {
     let names = cluster.machines[2].disk.list_file_names();
     assert_eq!(names.iter().filter(|name| name.starts_with("run-")).count(), FILE_COUNT);
     duration_ms
+}
+
+#[test]
+fn transfer_keeps_no_file_of_another_shard_on_the_disk_of_its_sender() {
+    let mut cluster = start_rebuild(1);
+    let leader = cluster.list_leaders(SHARD)[0];
+    let store = cluster.get_process(leader).storage.store.clone();
+    let (mut file, mut batch) = (store.create_file(FullDiskAction::Fail), WriteBatch::new());
+    file.append(b"contents").unwrap();
+    batch.put_file("other", file.finish().unwrap());
+    store.commit(batch).unwrap();
+    cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_BYTES);
+
+    let mut batch = WriteBatch::new();
+    batch.delete("other");
+    store.commit(batch).unwrap();
+    let names = cluster.machines[leader].disk.list_file_names();
+    assert_eq!(names.iter().filter(|name| name.starts_with("run-")).count(), FILE_COUNT);
+    complete_rebuild(&mut cluster);
 }
 
 #[test]

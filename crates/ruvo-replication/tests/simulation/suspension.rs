@@ -60,6 +60,26 @@ fn suspended_replica_writes_nothing_and_catches_up_from_the_log_or_a_snapshot() 
 }
 
 #[test]
+fn follower_whose_wal_has_no_space_drops_appends_before_its_suspension() {
+    let mut cluster = start_cluster(0, Options::default());
+    run_load(&mut cluster, 100);
+    let storage = cluster.get_process(2).storage.clone();
+    cluster.machines[2].disk.set_available_bytes(Some(1 << 30));
+    storage.reserve_space(0, 1 << 30);
+    while !storage.wal.is_exhausted() {
+        run_load(&mut cluster, 1);
+    }
+    set_disk_full(&mut cluster, 2, true);
+    let (last_index, committed_count) = (cluster.get_status(2, SHARD).unwrap().last_index, count_committed(&cluster));
+    run_load(&mut cluster, 20);
+    assert!(count_committed(&cluster) > committed_count && list_suspended_nodes(&cluster).is_empty());
+    assert_eq!(cluster.get_status(2, SHARD).unwrap().last_index, last_index);
+
+    set_disk_full(&mut cluster, 2, false);
+    cluster.run_until(5_000, |cluster| cluster.is_converged());
+}
+
+#[test]
 fn suspended_replica_resumes_while_the_quorum_needs_it() {
     for (seed, stopped_node) in (0..10).zip([1, 2].into_iter().cycle()) {
         let mut cluster = start_with_full_disk(seed, Options::default());

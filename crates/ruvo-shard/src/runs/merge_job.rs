@@ -185,10 +185,13 @@ impl MergeJob {
         }
     }
 
-    fn scrub_and_merge(self) -> Result<MergeOutcome, StorageError> {
+    fn scrub_and_merge(mut self) -> Result<MergeOutcome, StorageError> {
         let files = list_run_files(&self.snapshot, self.range, 0)?;
         let runs = files.into_iter().map(|(key, file)| Run::open(&key, file)).collect::<Result<Vec<_>, _>>()?;
         scrub_runs(&runs, self.scrub_steps.clone())?;
+        if runs.iter().any(|run| run.file.is_pinned()) {
+            self.limits.max_output_bytes = self.limits.max_output_bytes.min(self.limits.max_pinned_output_bytes);
+        }
         let summaries = Vec::from_iter(runs.iter().map(|run| RunSummary {
             bytes: run.file.length(),
             first_period: run.first_period,

@@ -32,6 +32,8 @@ pub struct MergeLimits {
     pub max_run_bytes: u64,
     /// The disk space that the output may take.
     pub max_output_bytes: u64,
+    /// The same while a snapshot or a backup has pinned the runs, so that a merge frees nothing for now.
+    pub max_pinned_output_bytes: u64,
     /// Whether freeing space is worth more writes than usual.
     pub is_disk_low: bool,
 }
@@ -39,7 +41,13 @@ pub struct MergeLimits {
 impl MergeLimits {
     /// The limits of a disk whose space is of no concern.
     pub const fn new_unlimited(fan_in: usize) -> Self {
-        Self { fan_in, max_run_bytes: u64::MAX, max_output_bytes: u64::MAX, is_disk_low: false }
+        Self {
+            fan_in,
+            max_run_bytes: u64::MAX,
+            max_output_bytes: u64::MAX,
+            max_pinned_output_bytes: u64::MAX,
+            is_disk_low: false,
+        }
     }
 }
 

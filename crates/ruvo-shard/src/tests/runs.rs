@@ -416,6 +416,26 @@ fn trims_and_expiry_free_the_runs() {
 }
 
 #[test]
+fn pinned_run_is_rewritten_only_within_its_own_limit() {
+    let (mut model, mut shard) = Model::create(20, true);
+    (0..50).for_each(|seed| model.send(&mut shard, 1_000, 1.0, &mut ChaCha8Rng::seed_from_u64(seed)));
+    shard.write_checkpoint();
+    for device in Vec::from_iter(model.mailboxes.keys().copied()) {
+        model.trim(&mut shard, device, 40);
+    }
+    shard.write_checkpoint();
+    let (lengths, limits) = (shard.list_run_lengths(), MergeLimits { max_pinned_output_bytes: 0, ..LIMITS });
+    let pin = list_run_files(&shard.shard.state, shard.shard.range, 0).unwrap()[0].1.pin();
+    let outcome = shard.shard.prepare_merge(limits).unwrap().run().unwrap();
+    assert!(outcome.lacks_space && outcome.commit.is_none());
+
+    drop(pin);
+    shard.shard.retry_merge();
+    shard.merge_runs(limits);
+    assert!(shard.list_run_lengths()[0] < lengths[0] / 2);
+}
+
+#[test]
 fn body_leaves_the_runs_within_1_2_retention_periods_although_later_ones_keep_them_live() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let (mut model, mut shard) = Model::create(8, true);

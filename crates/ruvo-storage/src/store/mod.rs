@@ -26,7 +26,7 @@ pub(crate) use self::counted::CountedStore;
 pub(crate) use self::files::{
     FILE_LIST_PREFIX, FileList, FileStore, copy_damaged_file, find_referenced_file, list_file_ids,
 };
-pub use self::files::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
+pub use self::files::{FilePin, FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::fjall::FjallStore;
 pub(crate) use self::fjall_copy::FjallCopy;
 pub use self::memory::MemoryStore;
@@ -65,6 +65,12 @@ pub trait StoreView: Send + Sync {
     /// Returns the keys in `start..end` that [have a file](WriteBatch::put_file), in ascending order. It reads no file.
     fn list_files(&self, _start: &[u8], _end: &[u8]) -> Result<Vec<(Bytes, StoredFile)>> {
         Ok(Vec::new())
+    }
+
+    /// Prepares a snapshot for a long life: it releases the files of all keys except those that are `is_read`, and marks
+    /// the others as [pinned](StoredFile::is_pinned). No released key may be read afterwards. Only the first call has an effect.
+    fn pin_files(&self, _is_read: &dyn Fn(&[u8]) -> bool) -> Result<()> {
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use super::Wal;
 use super::segments::{ZERO_FILL_STEP_BYTES, format_segment_name};
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
+use crate::space_reservation::SpaceUse;
 
 impl Wal {
     /// Writes zeros to all space without a retained record, and makes the next record start a segment, so that the present
@@ -26,7 +27,7 @@ impl Wal {
                 result => result?,
             }
         }
-        match self.pool.prepare_segment() {
+        match self.pool.prepare_segment(SpaceUse::SpareSegment) {
             // A new segment would use up the reserve.
             Err(error) if error.is_disk_full() => {}
             result => self.is_tail_sealed.store(result.map(|()| true)?, Ordering::Relaxed),

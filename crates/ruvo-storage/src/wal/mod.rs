@@ -25,6 +25,7 @@ use crate::error::{Result, StorageError};
 use crate::file_system::File;
 use crate::metadata::WriteCounts;
 use crate::options::StorageOptions;
+use crate::space_reservation::SpaceUse;
 
 /// The maximum length of a record's payload.
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
@@ -222,6 +223,11 @@ impl Wal {
         Ok(true)
     }
 
+    /// Whether the log has lacked the space for a segment, and has not got another since. Appends may soon wait.
+    pub fn is_exhausted(&self) -> bool {
+        self.pool.is_exhausted.load(Ordering::Relaxed)
+    }
+
     /// A position after every existing record, and not after any future one.
     pub fn end_position(&self) -> WalPosition {
         let tail = self.clone_last_segment();
@@ -247,8 +253,7 @@ impl Wal {
         let append_buffer = log.read_last_block()?;
         let manifest = state.manifest();
         let last_segment = log.tail.as_ref().map(|used| used.segment.clone());
-        let directory = Arc::clone(&state.data_directory);
-        let pool = SegmentPool::open(directory, options, manifest.first_segment, last_segment, log.spare_segments)?;
+        let pool = SegmentPool::open(&state, options, manifest.first_segment, last_segment, log.spare_segments)?;
         let tail = log.tail.map_or_else(|| start_segment(&pool, &state), Ok)?;
         let mut segments = log.used_segments;
         segments.insert(tail.segment.sequence, SegmentUsage::from(&tail));
@@ -267,7 +272,7 @@ impl Wal {
         let pool = Arc::clone(&wal.pool);
         let prepare = move || {
             // An append that finds no segment repeats the attempt and reports its error.
-            if let Err(error) = pool.prepare_segment().and_then(|()| pool.prepare_reserve()) {
+            if let Err(error) = pool.prepare_segment(SpaceUse::SpareSegment).and_then(|()| pool.prepare_reserve()) {
                 tracing::warn!(%error, "cannot prepare a WAL segment");
             }
             Ok(PREPARATION_INTERVAL)

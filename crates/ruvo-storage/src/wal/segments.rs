@@ -5,13 +5,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
+use crate::disk_state::DiskState;
 use crate::error::Result;
 use crate::file_system::{Directory, File};
 use crate::options::StorageOptions;
+use crate::space_reservation::{SpaceReservation, SpaceUse};
 
 const SEGMENT_PREFIX: &str = "wal-";
 const RESERVE_NAME: &str = "reserve";
@@ -31,7 +34,10 @@ pub(super) struct Segment {
 
 /// The segments that are ready for records, in sequence order.
 pub(super) struct SegmentPool {
+    /// Whether the last segment has come from the reserve or the margin, and the pool has got no other since.
+    pub is_exhausted: AtomicBool,
     directory: Arc<dyn Directory>,
+    reservation: Arc<SpaceReservation>,
     options: StorageOptions,
     spare_segments: Mutex<VecDeque<Segment>>,
     /// Held during file operations. Locked before `spare_segments`, which is never held for long.
@@ -56,12 +62,13 @@ pub(super) fn format_segment_name(sequence: u64) -> String {
 impl SegmentPool {
     /// Creates a pool that continues after `last_segment`, and deletes the segments before `first_sequence`.
     pub fn open(
-        directory: Arc<dyn Directory>,
+        state: &DiskState,
         options: &StorageOptions,
         first_sequence: u64,
         last_segment: Option<Segment>,
         spare_segments: Vec<Segment>,
     ) -> Result<Self> {
+        let (directory, reservation) = (Arc::clone(&state.data_directory), Arc::clone(&state.reservation));
         for name in directory.list_names()? {
             if parse_segment_name(&name).is_some_and(|sequence| sequence < first_sequence) {
                 directory.remove_file(&name)?;
@@ -75,23 +82,41 @@ impl SegmentPool {
                 .clamp(options.min_segment_bytes, options.max_segment_bytes),
         };
         let spare_segments = Mutex::new(spare_segments.into());
-        Ok(Self { directory, options: options.clone(), spare_segments, allocator: Mutex::new(allocator) })
+        Ok(Self {
+            is_exhausted: false.into(),
+            directory,
+            reservation,
+            options: options.clone(),
+            spare_segments,
+            allocator: Mutex::new(allocator),
+        })
     }
 
     /// Removes the next segment from the pool. It is created now only if the background preparation lags.
     /// On a full disk without a reserve, it waits for space or for a recycled segment.
     pub fn take_segment(&self) -> Result<Segment> {
+        let mut lacks_space = false;
         loop {
-            if let Some(segment) = self.spare_segments.lock().pop_front() {
+            let segment = self.spare_segments.lock().pop_front();
+            if let Some(segment) = segment {
+                self.is_exhausted.store(lacks_space, Ordering::Relaxed);
                 return Ok(segment);
             }
-            match self.prepare_segment() {
-                Err(error) if error.is_disk_full() && self.convert_reserve()? => {}
-                Err(error) if error.is_disk_full() => {
-                    let length = self.allocator.lock().next_length;
-                    self.directory.wait_for_space(length, &|| !self.spare_segments.lock().is_empty())?;
+            let length = self.allocator.lock().next_length;
+            let space_use = if lacks_space { SpaceUse::RequiredFile { length } } else { SpaceUse::SpareSegment };
+            match self.prepare_segment(space_use) {
+                Err(error) if error.is_disk_full() => self.is_exhausted.store(true, Ordering::Relaxed),
+                result => {
+                    result?;
+                    continue;
                 }
-                result => result?,
+            }
+            let has_used_margin = std::mem::replace(&mut lacks_space, true);
+            if !self.convert_reserve()? && has_used_margin {
+                let count_required_bytes = || self.reservation.compute_required_bytes(length, space_use);
+                let required_bytes = count_required_bytes();
+                let is_cancelled = || !self.spare_segments.lock().is_empty() || count_required_bytes() < required_bytes;
+                self.directory.wait_for_space(required_bytes, &is_cancelled)?;
             }
         }
     }
@@ -102,7 +127,7 @@ impl SegmentPool {
     }
 
     /// Creates a segment unless the pool has one.
-    pub fn prepare_segment(&self) -> Result<()> {
+    pub fn prepare_segment(&self, space_use: SpaceUse) -> Result<()> {
         let mut allocator = self.allocator.lock();
         if !self.spare_segments.lock().is_empty() {
             return Ok(());
@@ -112,6 +137,7 @@ impl SegmentPool {
             let mut zeros = AlignedBuffer::default();
             zeros.resize(length.min(ZERO_FILL_STEP_BYTES) as usize);
             (0..length).step_by(zeros.len()).try_for_each(|offset| {
+                self.reservation.check_write(&*self.directory, TEMPORARY_NAME, length - offset, space_use)?;
                 file.write_direct(offset, &zeros.as_slice()[..zeros.len().min((length - offset) as usize)])?;
                 file.sync()
             })
@@ -127,7 +153,9 @@ impl SegmentPool {
             return Ok(());
         }
         let length = self.options.wal_reserve_bytes;
-        match self.create_temporary_file(|file| file.allocate(length).and_then(|()| file.sync())) {
+        let result = self.reservation.check_write(&*self.directory, RESERVE_NAME, length, SpaceUse::SpareSegment);
+        match result.and_then(|()| self.create_temporary_file(|file| file.allocate(length).and_then(|()| file.sync())))
+        {
             Ok(_) => self.directory.rename_file(TEMPORARY_NAME, RESERVE_NAME),
             Err(error) if error.is_disk_full() => Ok(()),
             Err(error) => Err(error),
@@ -168,6 +196,7 @@ impl SegmentPool {
         self.directory.sync()?;
         allocator.next_sequence += 1;
         self.spare_segments.lock().push_back(Segment { sequence, length, file });
+        self.is_exhausted.store(false, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use super::write_pool::WritePool;
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File, compute_max_open_stored_file_count, read_file_limit};
+use crate::space_reservation::SpaceUse;
 
 const FILE_PREFIX: &str = "run-";
 /// Background work pauses while WAL appends take longer than this. The limit of a pause keeps it from stopping.
@@ -91,6 +92,14 @@ impl FileDirectory {
         if let Some(pause) = last_append.and_then(|append| compute_pause(append, Instant::now())) {
             std::thread::sleep(pause);
         }
+    }
+
+    /// Fails like a full disk if the last `write_bytes` of `length` in the file `id` would take reserved space.
+    pub(super) fn check_reservation(&self, id: FileId, write_bytes: u64, length: u64) -> Result<()> {
+        self.state.iter().try_for_each(|state| {
+            let space_use = SpaceUse::RequiredFile { length };
+            state.reservation.check_write(&*self.directory, &format_file_name(id), write_bytes, space_use)
+        })
     }
 
     pub(super) fn record_failure(&self, error: &StorageError) {

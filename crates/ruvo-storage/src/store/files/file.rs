@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::fmt;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use super::directory::{FileDirectory, FileId, format_file_name};
@@ -31,7 +32,11 @@ struct FileContents {
     length: u64,
     location: Location,
     decoded_value: OnceLock<Arc<dyn Any + Send + Sync>>,
+    pin_count: AtomicUsize,
 }
+
+/// Makes [`StoredFile::is_pinned`] true while it exists.
+pub struct FilePin(StoredFile);
 
 enum Location {
     Disk(Arc<FileDirectory>),
@@ -44,7 +49,8 @@ enum Location {
 pub enum FullDiskAction {
     /// Waits for space, as a commit does.
     Wait,
-    /// Returns an error for which [`StorageError::is_disk_full`] is true.
+    /// Returns an error for which [`StorageError::is_disk_full`] is true. It also leaves the
+    /// [reserved](crate::Storage::reserve_space) space.
     Fail,
 }
 
@@ -62,6 +68,18 @@ pub struct FileWriter {
     written_page_count: u64,
 }
 
+impl Drop for FilePin {
+    fn drop(&mut self) {
+        self.0.contents.pin_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl FileContents {
+    fn new(id: FileId, length: u64, location: Location) -> Self {
+        Self { id, length, location, decoded_value: OnceLock::new(), pin_count: AtomicUsize::new(0) }
+    }
+}
+
 impl Drop for FileContents {
     fn drop(&mut self) {
         if let Location::Disk(directory) = &self.location {
@@ -72,7 +90,7 @@ impl Drop for FileContents {
 
 impl StoredFile {
     pub(super) fn new(id: FileId, length: u64, directory: Arc<FileDirectory>) -> Self {
-        let contents = FileContents { id, length, location: Location::Disk(directory), decoded_value: OnceLock::new() };
+        let contents = FileContents::new(id, length, Location::Disk(directory));
         Self { contents: Arc::new(contents), records_corruption: true }
     }
 
@@ -84,6 +102,17 @@ impl StoredFile {
     /// The number of bytes that were appended to it.
     pub fn length(&self) -> u64 {
         self.contents.length
+    }
+
+    /// Keeps the file for a long-lived reader.
+    pub fn pin(&self) -> FilePin {
+        self.contents.pin_count.fetch_add(1, Ordering::Relaxed);
+        FilePin(self.clone())
+    }
+
+    /// Whether a [long-lived view](crate::StoreView::pin_files) has it, so that replacing it frees no space for now.
+    pub fn is_pinned(&self) -> bool {
+        self.contents.pin_count.load(Ordering::Relaxed) > 0
     }
 
     /// Reads and verifies `range`. A range beyond the file's end counts as corruption.
@@ -209,7 +238,7 @@ impl FileWriter {
     pub(crate) fn new(directory: Option<Arc<FileDirectory>>, full_disk_action: FullDiskAction) -> Self {
         let id = directory.as_deref().map_or(0, FileDirectory::allocate_id);
         let location = directory.map_or(Location::Memory(Vec::new()), Location::Disk);
-        let contents = FileContents { id, length: 0, location, decoded_value: OnceLock::new() };
+        let contents = FileContents::new(id, 0, location);
         Self {
             pending_write: None,
             contents,
@@ -279,6 +308,9 @@ impl FileWriter {
                 Err(error) if error.is_disk_full() => self.write_at(offset, spare_buffer.as_slice())?,
                 result => result?,
             }
+        }
+        if let (Location::Disk(directory), FullDiskAction::Fail) = (&self.contents.location, self.full_disk_action) {
+            directory.check_reservation(self.contents.id, self.buffer.len() as u64, self.contents.length)?;
         }
         let pages = std::mem::replace(&mut self.buffer, spare_buffer);
         match (&mut self.contents.location, &self.file) {

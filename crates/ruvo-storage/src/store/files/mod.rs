@@ -10,7 +10,7 @@ mod write_pool;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use self::directory::FileId;
 pub(crate) use self::directory::{FileDirectory, list_file_ids, parse_stored_file_name};
-pub use self::file::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
+pub use self::file::{FilePin, FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::map::FileMap;
 use super::{KeyVisitor, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch};
 use crate::background::BackgroundThread;
@@ -59,7 +59,8 @@ struct FileVersions {
 
 struct FileView {
     view: Arc<dyn StoreView>,
-    files: FileVersions,
+    files: Mutex<FileVersions>,
+    pins: OnceLock<Vec<FilePin>>,
     records_corruption: bool,
 }
 
@@ -147,7 +148,7 @@ impl FileStore {
         // No commit that changes files begins or ends while the snapshot is taken.
         let files = self.files.lock();
         let view = if records_corruption { self.store.snapshot() } else { self.store.create_unrecorded_snapshot() };
-        FileView { view, files: files.clone(), records_corruption }
+        FileView { view, files: files.clone().into(), pins: OnceLock::new(), records_corruption }
     }
 }
 
@@ -220,11 +221,10 @@ impl Store for FileStore {
 
 impl FileView {
     /// Returns the files of the commit that the view shows.
-    fn select_files(&self) -> Result<&FileMap> {
-        let FileVersions { committed, pending: Some((pending, key)) } = &self.files else {
-            return Ok(&self.files.committed);
-        };
-        let value = self.view.get(key)?;
+    fn select_files(&self) -> Result<FileMap> {
+        let FileVersions { committed, pending } = self.files.lock().clone();
+        let Some((pending, key)) = pending else { return Ok(committed) };
+        let (value, key) = (self.view.get(&key)?, &key);
         let is_value = |file: &StoredFile| value.as_deref() == Some(&file.encode_reference());
         let is_applied = pending.0.get(key).map_or_else(|| !committed.0.get(key).is_some_and(is_value), is_value);
         Ok(if is_applied { pending } else { committed })
@@ -254,5 +254,17 @@ impl StoreView for FileView {
             files.iter_mut().for_each(|(_, file)| *file = file.to_unrecorded());
         }
         Ok(files)
+    }
+
+    fn pin_files(&self, is_read: &dyn Fn(&[u8]) -> bool) -> Result<()> {
+        let all_files = self.select_files()?;
+        self.pins.get_or_init(|| {
+            let files = all_files.0.iter().filter(|(key, _)| is_read(key));
+            let files = BTreeMap::from_iter(files.map(|(key, file)| (key.clone(), file.clone())));
+            let pins = files.values().map(StoredFile::pin).collect();
+            *self.files.lock() = FileVersions { committed: FileMap(files.into()), pending: None };
+            pins
+        });
+        Ok(())
     }
 }
