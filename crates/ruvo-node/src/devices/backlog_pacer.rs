@@ -14,8 +14,8 @@ const INITIAL_PAGE_INTERVAL: Duration = Duration::from_millis(5);
 const WINDOW: Duration = Duration::from_millis(50);
 /// Pages may delay commits by this much, or by a quarter of the baseline if that is more.
 const MAX_ADDED_COMMIT_TIME: Duration = Duration::from_millis(8);
-/// The baseline moves by this fraction of the difference in each window, within about 2 s.
-const BASELINE_STEP_DIVISOR: u32 = 32;
+/// About 2 s.
+const AVERAGED_WINDOW_COUNT: u32 = 32;
 /// This is about a round trip between continents. A cluster with slower commits is overloaded, whatever the cause.
 const MAX_BASELINE: Duration = Duration::from_millis(200);
 /// A queue of pages shrinks noticeably within this time at the lowest rate.
@@ -29,7 +29,9 @@ pub struct BacklogPacer {
     interval: Duration,
     last_page_at: Instant,
     last_commit_at: Option<Instant>,
-    /// The average of the fastest commits in the windows between drains.
+    /// A moving average of each window's fastest commit.
+    average: Option<Duration>,
+    /// The same between drains. During one, it follows only a lower average.
     baseline: Option<Duration>,
     /// Since when a queue has kept the pages at the lowest rate, and the commit time then.
     probe: Option<(Instant, Duration)>,
@@ -55,6 +57,7 @@ impl BacklogPacer {
             interval: INITIAL_PAGE_INTERVAL,
             last_page_at: now,
             last_commit_at: None,
+            average: None,
             baseline: None,
             probe: None,
             window,
@@ -99,17 +102,20 @@ impl BacklogPacer {
     /// Returns the baseline after `window`. A queue of pages must never raise it, or that would grow without a limit.
     fn update_baseline(&mut self, baseline: Duration, window: &Window, has_queue: bool, now: Instant) -> Duration {
         let commit_time = window.min_commit_time;
+        let average = (self.average.unwrap_or(baseline) * (AVERAGED_WINDOW_COUNT - 1) + commit_time.min(MAX_BASELINE))
+            / AVERAGED_WINDOW_COUNT;
+        self.average = Some(average);
         self.probe =
             (has_queue && self.interval == MAX_PAGE_INTERVAL).then(|| self.probe.unwrap_or((now, commit_time)));
         // A delay that does not shrink at the lowest rate has another cause, such as more load or a more distant leader.
         let probe = self.probe.take_if(|(start, _)| now >= *start + PROBE_DURATION);
         if probe.is_some_and(|(_, first_commit_time)| (first_commit_time * 3 / 4..=MAX_BASELINE).contains(&commit_time))
         {
-            commit_time
-        } else if now >= self.last_page_at + IDLE_TIMEOUT || commit_time < baseline * 3 / 4 {
-            (baseline * (BASELINE_STEP_DIVISOR - 1) + commit_time) / BASELINE_STEP_DIVISOR
+            *self.average.insert(commit_time)
+        } else if now >= self.last_page_at + IDLE_TIMEOUT {
+            average
         } else {
-            baseline
+            baseline.min(average)
         }
     }
 }

@@ -38,8 +38,8 @@ const MAX_REDIRECTS_PER_TICK: usize = 1_024;
 /// One connection's sends.
 pub struct SendTracker {
     accepted_sequence: u64,
-    /// The submitted sends after `accepted_sequence`: the reservation of each, and what its copies were charged.
-    unaccepted_sends: VecDeque<(Reservation, Usage)>,
+    /// The submitted sends after `accepted_sequence`: the reservation of each, what its copies were charged, and its time.
+    unaccepted_sends: VecDeque<(Reservation, Usage, Instant)>,
     /// The accepted sends that may still count for admission, by ascending sequence.
     pending_sends: VecDeque<(u64, Reservation)>,
     /// The sends after the submitted ones, which are in the node's [`SendQueue`].
@@ -86,7 +86,7 @@ impl SendTracker {
 
     /// Forgets the unaccepted sends, and frees what they hold. The accepted ones count until they complete or expire.
     pub fn release_sends(&mut self, connection_id: ConnectionId, admission: &mut Admission, queue: &mut SendQueue) {
-        for (reservation, _) in self.unaccepted_sends.drain(..) {
+        for (reservation, ..) in self.unaccepted_sends.drain(..) {
             admission.record_acceptance(reservation);
             admission.record_completion(reservation);
         }
@@ -99,7 +99,7 @@ impl SendTracker {
     fn record_acceptance(&mut self, sequence: u64, admission: &mut Admission) {
         while self.pending_sends.pop_front_if(|(_, reservation)| admission.has_expired(*reservation)).is_some() {}
         for accepted_sequence in self.accepted_sequence + 1..=sequence {
-            let Some((reservation, _)) = self.unaccepted_sends.pop_front() else { break };
+            let Some((reservation, ..)) = self.unaccepted_sends.pop_front() else { break };
             admission.record_acceptance(reservation);
             self.pending_sends.push_back((accepted_sequence, reservation));
         }
@@ -305,7 +305,8 @@ impl DevicesView<'_> {
             tracker.progressed_at = Some(self.context.now.instant);
         }
         let reservation = self.state.admission.reserve(work.select_lane(shard_id), work, size);
-        tracker.unaccepted_sends.push_back((reservation, Usage::build_fan_out(recipient_count, command.body.len())));
+        let fan_out = Usage::build_fan_out(recipient_count, command.body.len());
+        tracker.unaccepted_sends.push_back((reservation, fan_out, self.context.now.instant));
         self.shards.submit_command(
             self.shards.get_replica(shard_id).get_route_key(),
             command::Kind::AcceptSend(command),
@@ -328,8 +329,8 @@ impl DevicesView<'_> {
         let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
         let tracker = &mut session.sends;
-        if let Some(progressed_at) = tracker.progressed_at.filter(|_| !tracker.unaccepted_sends.is_empty()) {
-            self.state.catch_up.record_commit_time(self.context.now.instant - progressed_at, self.context.now.instant);
+        if let Some(&(.., submitted_at)) = tracker.unaccepted_sends.front() {
+            self.state.catch_up.record_commit_time(self.context.now.instant - submitted_at, self.context.now.instant);
         }
         // The waiting sends that an earlier submission has overtaken, such as that of the device's previous connection.
         let overtaken_count = (send_sequence + 1).saturating_sub(tracker.next_submitted_sequence());
@@ -350,7 +351,7 @@ impl DevicesView<'_> {
             self.context.counters.refused_send_count += 1;
             // The shard also drops the later sends. Each stays charged for its log entry, which bounds the retries.
             let session = self.state.connections.get_session(connection_id);
-            for &(_, fan_out) in session.iter().flat_map(|session| &session.sends.unaccepted_sends) {
+            for &(_, fan_out, _) in session.iter().flat_map(|session| &session.sends.unaccepted_sends) {
                 self.state.rate_limiter.refund_account(device.account_id, fan_out);
             }
             self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
