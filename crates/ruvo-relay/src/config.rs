@@ -162,6 +162,9 @@ pub struct TransportOptions {
     /// The threads that decode and apply the log entries of followers under load. With 0, the node's thread does. The default
     /// is one for every four of those cores, up to two.
     pub apply_thread_count: Option<usize>,
+    /// With 1, a thread serves the sockets of the peers while the node's thread is busy. The default is 1 from four of those
+    /// cores, and otherwise 0.
+    pub peer_thread_count: Option<usize>,
     /// The least time between the starts of two rounds of a saturated event loop. A less busy loop waits less. With 0,
     /// each input is flushed at once, which saves 1 ms of delivery latency and costs up to a fifth more CPU.
     #[serde(with = "humantime_serde")]
@@ -182,6 +185,7 @@ impl Default for TransportOptions {
         Self {
             io_thread_count: None,
             apply_thread_count: None,
+            peer_thread_count: None,
             max_flush_interval: Duration::from_millis(5),
             handshake_timeout: Duration::from_secs(10),
             peer_timeout: Duration::from_secs(2),
@@ -203,6 +207,7 @@ impl RelayConfig {
         let (millis, seconds) = (Duration::from_millis, Duration::from_secs);
         check_range("transport.io_thread_count", transport.io_thread_count.unwrap_or(0), 0..=MAX_SERVER_COUNT)?;
         check_range("transport.apply_thread_count", transport.apply_thread_count.unwrap_or(0), 0..=64)?;
+        check_range("transport.peer_thread_count", transport.peer_thread_count.unwrap_or(0), 0..=1)?;
         check_range("transport.max_flush_interval", transport.max_flush_interval, millis(0)..=millis(20))?;
         check_range("transport.handshake_timeout", transport.handshake_timeout, millis(100)..=seconds(600))?;
         check_range("transport.peer_timeout", transport.peer_timeout, millis(100)..=seconds(600))?;

@@ -53,6 +53,7 @@ mod tests {
                 "#2 ",
                 "#io_thread_count",
                 "#apply_thread_count",
+                "#peer_thread_count",
                 "#cache_bytes",
                 "#account_cache_capacity",
                 "#[push]",

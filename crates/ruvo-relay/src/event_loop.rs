@@ -87,6 +87,7 @@ impl EventLoop {
             let is_overdue = handover_deadline.take_if(|deadline| *deadline <= now.instant).is_some();
             self.is_exiting |= is_drained || is_overdue;
             if self.is_exiting && self.node.finish_shutdown() {
+                self.runtime.transport.peers.recall_links();
                 self.runtime.transport.devices.wait_for_writes();
                 return Ok(());
             }

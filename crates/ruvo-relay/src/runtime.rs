@@ -38,7 +38,7 @@ impl Runtime for RelayRuntime {
                 peers.update_peers(
                     addresses,
                     list_refused_nodes(self.node_id, cluster_map),
-                    &node.list_replication_peers(),
+                    node.list_replication_peers(),
                 );
                 devices.ingress.iter().for_each(|ingress| ingress.update_addresses(cluster_map));
             }

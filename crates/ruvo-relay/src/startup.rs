@@ -120,6 +120,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         cache_bytes,
         io_thread_count = settings.devices.io_thread_count,
         apply_thread_count = settings.apply_thread_count,
+        peer_thread_count = settings.peer_thread_count,
         "starting"
     );
 

@@ -55,6 +55,12 @@ impl Listener {
         Ok(Self { socket, accept_time: None, has_logged_failure: false })
     }
 
+    /// Moves its registration from `previous` to `registry`.
+    pub fn move_registration(&mut self, previous: &Registry, registry: &Registry, token: Token) -> io::Result<()> {
+        previous.deregister(&mut self.socket)?;
+        registry.register(&mut self.socket, token, Interest::READABLE)
+    }
+
     /// Records that the backlog has a connection.
     pub fn record_event(&mut self, now: Instant) {
         self.accept_time.get_or_insert(now);

@@ -24,7 +24,7 @@ pub use self::counters::TransportCounters;
 pub use self::device::{DeviceCommand, DeviceEvent, DeviceEvents, MAX_SERVER_COUNT, MIN_BUFFERED_BYTES};
 use self::device::{Devices, MAX_SOCKET_COUNT};
 pub use self::listener::bind_listener;
-use self::peer::Peers;
+use self::peer::{PeerDriver, Peers};
 pub use self::peer::{PeerEvent, PeerEvents};
 use self::poller::find_earliest;
 pub use self::poller::{Poller, WakingSender};
@@ -40,7 +40,7 @@ const FIRST_PEER_TOKEN: Token = Token(MAX_SOCKET_COUNT + 2);
 pub struct Transport {
     pub poller: Poller,
     pub devices: Devices,
-    pub peers: Peers,
+    pub peers: PeerDriver,
     counters: SharedCounters,
 }
 
@@ -61,6 +61,7 @@ impl Transport {
         let counters = settings.peers.counters.clone();
         let devices = Devices::new(device_listener, settings.devices, settings.max_flush_interval, &poller)?;
         let peers = Peers::new(peer_listener, settings.peers, &poller)?;
+        let peers = PeerDriver::new(peers, settings.peer_thread_count > 0, &poller)?;
         Ok(Self { poller, devices, peers, counters })
     }
 
@@ -72,10 +73,12 @@ impl Transport {
     pub fn set_input_deadline(&mut self, deadline: Instant) {
         self.poller.input_deadline = deadline;
         self.devices.set_input_deadline(deadline);
+        self.peers.set_input_deadline(deadline);
     }
 
     /// Returns the time until which [`Self::receive`] with `deadline` lets input accumulate.
     pub fn end_round(&mut self, deadline: Option<Instant>) -> Instant {
+        self.peers.record_busy_share(self.poller.busy_share());
         self.poller.end_round(self.find_deadline(deadline), Instant::now())
     }
 

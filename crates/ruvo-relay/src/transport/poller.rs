@@ -14,6 +14,11 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The events that one round takes. Taking one only marks its socket, so a peer is not delayed by a crowd of devices.
 const MAX_EVENT_COUNT: usize = 4_096;
 
+/// How often a thread checks a full queue again.
+pub const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Another thread resumes reading this long before the node's thread does, so that its input is part of the next commit.
+pub const INPUT_LEAD_TIME: Duration = Duration::from_micros(1_500);
+
 /// The bits of [`Notifier::state`]. The first two say that a message was sent, and the others what the thread waits for.
 const HAS_MESSAGE: u8 = 1;
 const HAS_URGENT_MESSAGE: u8 = 2;
@@ -41,10 +46,21 @@ struct Notifier {
     state: AtomicU8,
 }
 
+/// Ends [`Poller::wait`] from another thread.
+#[derive(Clone)]
+pub struct PollerWaker(Arc<Notifier>);
+
+/// Owned handles of [`Poller::registry`] and of its second instance.
+pub struct Registries {
+    pub all: Registry,
+    /// A socket is urgent if it is registered here too.
+    pub urgent: Registry,
+}
+
 /// The sending half of a channel whose messages end [`Poller::wait`].
 pub struct WakingSender<T> {
     sender: mpsc::Sender<T>,
-    notifier: Arc<Notifier>,
+    waker: PollerWaker,
     is_urgent: bool,
 }
 
@@ -71,15 +87,23 @@ impl Poller {
         self.poll.registry()
     }
 
-    /// A socket is urgent if it is registered here as well as with [`Self::registry`].
-    pub fn urgent_registry(&self) -> &Registry {
-        self.urgent_poll.registry()
+    pub fn clone_registries(&self) -> io::Result<Registries> {
+        Ok(Registries { all: self.registry().try_clone()?, urgent: self.urgent_poll.registry().try_clone()? })
+    }
+
+    pub fn create_waker(&self) -> PollerWaker {
+        PollerWaker(self.notifier.clone())
+    }
+
+    /// The recent share of time that the thread has not spent in [`Self::wait`], from 0 to 1.
+    pub fn busy_share(&self) -> f64 {
+        self.pacer.busy_share()
     }
 
     /// Creates an urgent channel to this thread, which must empty it after each [`Self::wait`]. Its users bound it.
     pub fn create_channel<T>(&self) -> (WakingSender<T>, mpsc::Receiver<T>) {
         let (sender, receiver) = mpsc::channel();
-        (WakingSender { sender, notifier: self.notifier.clone(), is_urgent: true }, receiver)
+        (WakingSender { sender, waker: self.create_waker(), is_urgent: true }, receiver)
     }
 
     /// Like [`Self::create_channel`], for messages that can wait until [`Self::input_deadline`].
@@ -134,24 +158,31 @@ impl<T> WakingSender<T> {
     /// Sends `message`, and returns false if the receiving thread has ended.
     pub fn send(&self, message: T) -> bool {
         let is_sent = self.sender.send(message).is_ok();
-        let Notifier { waker, urgent_waker, state } = &*self.notifier;
-        let previous_state = state
-            .fetch_or(if self.is_urgent { HAS_MESSAGE | HAS_URGENT_MESSAGE } else { HAS_MESSAGE }, Ordering::AcqRel);
+        self.waker.wake(self.is_urgent);
+        is_sent
+    }
+}
+
+impl PollerWaker {
+    /// Ends the current or the next wait, which lasts until [`Poller::input_deadline`] unless `is_urgent`.
+    pub fn wake(&self, is_urgent: bool) {
+        let Notifier { waker, urgent_waker, state } = &*self.0;
+        let previous_state =
+            state.fetch_or(if is_urgent { HAS_MESSAGE | HAS_URGENT_MESSAGE } else { HAS_MESSAGE }, Ordering::AcqRel);
         let result = if previous_state & (AWAITS_ANY | HAS_MESSAGE) == AWAITS_ANY {
             waker.wake()
-        } else if self.is_urgent && previous_state & (AWAITS_URGENT | HAS_URGENT_MESSAGE) == AWAITS_URGENT {
+        } else if is_urgent && previous_state & (AWAITS_URGENT | HAS_URGENT_MESSAGE) == AWAITS_URGENT {
             urgent_waker.wake()
         } else {
             Ok(())
         };
         result.expect("a write to an open eventfd succeeds");
-        is_sent
     }
 }
 
 impl<T> Clone for WakingSender<T> {
     fn clone(&self) -> Self {
-        Self { sender: self.sender.clone(), notifier: self.notifier.clone(), is_urgent: self.is_urgent }
+        Self { sender: self.sender.clone(), waker: self.waker.clone(), is_urgent: self.is_urgent }
     }
 }
 

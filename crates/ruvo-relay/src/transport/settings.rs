@@ -23,6 +23,7 @@ const REDIRECT_SOCKET_DIVISOR: usize = 32;
 /// The node's thread cannot keep more I/O threads busy.
 const MAX_DEFAULT_IO_THREAD_COUNT: usize = 4;
 const MAX_DEFAULT_APPLY_THREAD_COUNT: usize = 2;
+const MIN_PEER_THREAD_CORE_COUNT: usize = 4;
 
 /// Everything that a [`super::Transport`] needs besides its listeners.
 pub struct TransportSettings {
@@ -30,6 +31,7 @@ pub struct TransportSettings {
     pub peers: PeerSettings,
     pub max_flush_interval: Duration,
     pub apply_thread_count: usize,
+    pub peer_thread_count: usize,
 }
 
 impl TransportSettings {
@@ -77,7 +79,9 @@ impl TransportSettings {
             counters,
         };
         let apply_thread_count = options.apply_thread_count.unwrap_or(choose_apply_thread_count(core_count));
-        Self { devices, peers, max_flush_interval: options.max_flush_interval, apply_thread_count }
+        let peer_thread_count =
+            options.peer_thread_count.unwrap_or(usize::from(core_count >= MIN_PEER_THREAD_CORE_COUNT));
+        Self { devices, peers, max_flush_interval: options.max_flush_interval, apply_thread_count, peer_thread_count }
     }
 
     /// The devices that the node may admit.

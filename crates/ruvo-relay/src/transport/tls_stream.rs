@@ -157,6 +157,10 @@ impl TlsStream {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
     /// Changes the socket's registration with a second epoll instance from `previous` to `interest`.
     pub fn set_urgent_interest(
         &self,

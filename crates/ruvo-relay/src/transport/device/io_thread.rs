@@ -11,7 +11,7 @@ use ruvo_node::{ConnectionId, DecodedFrame};
 use super::server::{DeviceServer, ServerSettings};
 use super::{AcceptedSocket, DeviceCommand, DeviceEvent, DeviceEvents};
 use crate::threads::spawn_thread;
-use crate::transport::poller::{Poller, WakingSender};
+use crate::transport::poller::{FULL_QUEUE_RETRY_DELAY, INPUT_LEAD_TIME, Poller, WakingSender};
 
 /// The events that may wait for the node's thread. Above it, the I/O thread stops reading.
 const MAX_QUEUED_EVENT_BYTES: usize = 4 << 20;
@@ -20,10 +20,6 @@ const MAX_QUEUED_EVENT_BYTES: usize = 4 << 20;
 const MAX_QUEUED_COMMAND_BYTES: usize = 16 << 20;
 /// What an event or a command counts in addition to its frame.
 const QUEUE_ITEM_BYTES: usize = 64;
-/// How often a thread checks a full queue again.
-const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(1);
-/// An I/O thread resumes reading this long before the node's thread does, so that its input is part of the next commit.
-const INPUT_LEAD_TIME: Duration = Duration::from_micros(1_500);
 
 /// The node thread's handle to an I/O thread.
 pub struct IoThread {

@@ -17,10 +17,10 @@ use super::link::{Link, LinkError, Phase};
 use super::{Peer, PeerEvent, Peers};
 use crate::certificates::build_node_name;
 use crate::tls_config::{parse_name, verify_peer_name};
-use crate::transport::FIRST_PEER_TOKEN;
 use crate::transport::listener::start_connection;
-use crate::transport::poller::find_earliest;
+use crate::transport::poller::{Registries, find_earliest};
 use crate::transport::tls_stream::TlsStream;
+use crate::transport::{FIRST_PEER_TOKEN, PEER_LISTENER_TOKEN};
 
 /// The accepted links without a verified hello. A further one replaces the oldest.
 pub const MAX_UNIDENTIFIED_LINK_COUNT: usize = 128;
@@ -98,9 +98,29 @@ impl Peers {
         timeout: Duration,
     ) -> Result<usize, LinkError> {
         stream.socket().set_tcp_user_timeout(Some(self.settings.peer_timeout))?;
-        stream.register(&self.registry, Token(FIRST_PEER_TOKEN.0 + self.links.vacant_key()))?;
+        stream.register(&self.registries.all, Token(FIRST_PEER_TOKEN.0 + self.links.vacant_key()))?;
         self.scan_time = find_earliest([self.scan_time, Some(self.now + timeout)]);
         Ok(self.links.insert(Link::new(stream, node_id, self.now + timeout, self.now)))
+    }
+
+    /// Moves all sockets to the epoll instances of `registries`, which then has the previous ones. A new registration reports
+    /// a socket that is ready, so no event is lost.
+    pub(super) fn swap_registries(&mut self, registries: &mut Registries) {
+        std::mem::swap(&mut self.registries, registries);
+        let result = self.listener.move_registration(&registries.all, &self.registries.all, PEER_LISTENER_TOKEN);
+        result.expect("the kernel has memory for the registration that it has just freed");
+        for link_index in Vec::from_iter(self.links.iter().map(|(link_index, _)| link_index)) {
+            let Link { stream, urgent_interest, .. } = &mut self.links[link_index];
+            let result = (urgent_interest.take())
+                .map_or(Ok(()), |interest| stream.set_urgent_interest(&registries.urgent, Some(interest), None))
+                .and_then(|()| stream.deregister(&registries.all))
+                .and_then(|()| stream.register(&self.registries.all, Token(FIRST_PEER_TOKEN.0 + link_index)));
+            match result {
+                // Its flush restores the urgent registration.
+                Ok(()) => self.activate_link(link_index),
+                Err(error) => self.close_link(link_index, &error.into()),
+            }
+        }
     }
 
     /// Moves a dialed link on, once TCP has connected and once TLS has verified the peer's certificate.

@@ -43,7 +43,7 @@ pub struct Link {
     /// Set once this node has sent its hello.
     pub peer_chain: Option<PeerChain>,
     pub is_active: bool,
-    /// Its socket's registration in [`super::Peers::urgent_registry`].
+    /// Its socket's registration in the urgent one of [`super::Peers::registries`].
     pub urgent_interest: Option<mio::Interest>,
     /// It was reported as disconnected for its silence, but is still open.
     pub is_suspended: bool,

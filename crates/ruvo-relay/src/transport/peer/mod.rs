@@ -1,6 +1,7 @@
 //! The connections to other nodes: one per pair, used in both directions so that TCP acknowledgements ride on data.
 
 mod connect;
+mod driver;
 mod framing;
 mod hello;
 mod link;
@@ -14,20 +15,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use mio::Interest;
 use mio::event::Event;
-use mio::{Interest, Registry};
 use rustls::server::danger::ClientCertVerifier;
 use ruvo_protocol::{ClusterId, NodeId};
 use slab::Slab;
 
 pub use self::connect::MAX_UNIDENTIFIED_LINK_COUNT;
+pub use self::driver::PeerDriver;
 use self::framing::FrameQueue;
 use self::hello::Hello;
 use self::link::{Link, LinkError, MAX_QUEUED_BYTES, Phase};
 use self::resolver::Resolver;
 use super::counters::SharedCounters;
 use super::listener::Listener;
-use super::poller::{Poller, find_earliest};
+use super::poller::{Poller, Registries, find_earliest};
 use super::tls_stream::{MAX_READ_BYTES, ReadBuffers, WriteBuffers};
 use super::{FIRST_PEER_TOKEN, PEER_LISTENER_TOKEN};
 use crate::reloadable::Reloadable;
@@ -80,9 +82,8 @@ pub struct Peers {
     hello: Hello,
     /// The version of `settings.verifier` that accepts all links.
     applied_verifier: Arc<dyn ClientCertVerifier>,
-    registry: Registry,
-    /// Has the links to persistent peers, whose frames a commit waits for.
-    urgent_registry: Registry,
+    /// The urgent links are those to persistent peers, whose frames a commit waits for.
+    registries: Registries,
     listener: Listener,
     resolver: Resolver,
     /// The peers that are persistent, connected or being dialed.
@@ -126,8 +127,7 @@ impl Peers {
             hello: Hello::new(settings.cluster_id, settings.node_id),
             applied_verifier: settings.verifier.load(),
             settings,
-            registry: poller.registry().try_clone()?,
-            urgent_registry: poller.urgent_registry().try_clone()?,
+            registries: poller.clone_registries()?,
             listener: Listener::new(socket, poller.registry(), PEER_LISTENER_TOKEN)?,
             resolver: Resolver::spawn(poller)?,
             peers: BTreeMap::new(),
@@ -146,9 +146,13 @@ impl Peers {
     }
 
     /// Connects to `node_id` now, and again whenever the connection ends.
-    pub fn add_persistent_peer(&mut self, node_id: NodeId) {
+    fn add_persistent_peer(&mut self, node_id: NodeId) {
         self.peers.entry(node_id).or_default().is_persistent = true;
         self.dial_if_due(node_id);
+    }
+
+    fn is_persistent(&self, node_id: NodeId) -> bool {
+        self.peers.get(&node_id).is_some_and(|peer| peer.is_persistent)
     }
 
     /// Replaces the known nodes and the persistent ones among them. A removed node keeps any link that it has, over
@@ -315,7 +319,7 @@ impl Peers {
             };
             let previous = link.urgent_interest;
             if interest != previous
-                && link.stream.set_urgent_interest(&self.urgent_registry, previous, interest).is_ok()
+                && link.stream.set_urgent_interest(&self.registries.urgent, previous, interest).is_ok()
             {
                 link.urgent_interest = interest;
             }

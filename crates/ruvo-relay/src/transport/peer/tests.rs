@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::{ClusterId, NodeId};
 
 use super::link::MAX_QUEUED_BYTES;
-use super::{PeerEvent, PeerSettings};
+use super::{PeerEvent, PeerSettings, Peers};
 use crate::testing::{SERVER_NAME, TEST_TIMEOUT, TestCluster, bind_loopback_listener};
 use crate::tls_config::TlsIdentity;
 use crate::transport::{Transport, TransportEvents};
@@ -21,11 +21,27 @@ impl TestNode {
     fn start(cluster: &TestCluster, node_index: u32, configure: impl FnOnce(&mut PeerSettings)) -> Self {
         let mut settings = cluster.build_settings(node_index);
         configure(&mut settings.peers);
+        settings.peer_thread_count = 1;
         Self { transport: cluster.start_transport(settings).0, events: TransportEvents::default() }
     }
 
     fn send(&mut self, node_index: u32, frame: impl Into<Bytes>) {
         self.transport.peers.send(NodeId(node_index), frame.into());
+    }
+
+    fn get_peers(&self) -> &Peers {
+        self.transport.peers.find_peers().expect("the links are not lent")
+    }
+
+    fn add_persistent_peer(&mut self, node_index: u32) {
+        let addresses = self.get_peers().settings.addresses.clone();
+        self.transport.peers.update_peers(addresses, Default::default(), vec![NodeId(node_index)]);
+    }
+
+    /// Lends the links, unless they are lent.
+    fn lend_links(&mut self) {
+        self.transport.peers.record_busy_share(1.0);
+        assert!(self.transport.peers.find_peers().is_none());
     }
 
     fn run_round(&mut self, timeout: Duration) {
@@ -104,7 +120,7 @@ fn simultaneous_dials_agree_on_one_connection_and_lose_no_frame() {
         let schedule = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (0..64).for_each(|bit| nodes[(schedule >> bit) as usize & 1].run_round(Duration::ZERO));
         run_until(&mut nodes, |nodes| {
-            nodes.iter().all(|node| node.events.peers.len() > 1 && node.transport.peers.links.len() == 1)
+            nodes.iter().all(|node| node.events.peers.len() > 1 && node.get_peers().links.len() == 1)
         });
         for node in &mut nodes {
             assert_eq!(node.take_events(), [PeerEvent::Connected, PeerEvent::Frame("frame".into())], "seed {seed}");
@@ -129,15 +145,15 @@ fn answer_on_demand_needs_no_keepalive_and_the_idle_link_ends_silently() {
     let [node, other_node] = nodes;
     drop(other_node);
     let mut nodes = [node];
-    run_until(&mut nodes, |nodes| nodes[0].transport.peers.links.is_empty());
-    assert!(!nodes[0].has_event(&PeerEvent::Disconnected) && nodes[0].transport.peers.peers.is_empty());
+    run_until(&mut nodes, |nodes| nodes[0].get_peers().links.is_empty());
+    assert!(!nodes[0].has_event(&PeerEvent::Disconnected) && nodes[0].get_peers().peers.is_empty());
 }
 
 #[test]
 fn persistent_peer_is_dialed_again_after_its_restart() {
     let cluster = TestCluster::new(2);
     let mut nodes = start_pair(&cluster, |_| {});
-    nodes[0].transport.peers.add_persistent_peer(NodeId(1));
+    nodes[0].add_persistent_peer(1);
     run_until(&mut nodes, |nodes| nodes[0].has_event(&PeerEvent::Connected));
     nodes[1] = TestNode::start(&cluster, 1, |_| {});
     run_until(&mut nodes, |nodes| nodes[0].events.peers.len() == 3);
@@ -189,7 +205,7 @@ fn reload_closes_only_the_links_of_a_withdrawn_authority() {
         let mut nodes = start_pair(&cluster, |_| {});
         nodes[1].send(0, "first");
         run_until(&mut nodes, |nodes| nodes[0].has_frame("first"));
-        let verifier = nodes[reloading_index].transport.peers.settings.verifier.clone();
+        let verifier = nodes[reloading_index].get_peers().settings.verifier.clone();
         verifier.store(build_verifier(&cluster));
         nodes[1].send(0, "second");
         run_until(&mut nodes, |nodes| nodes[0].has_frame("second"));
@@ -206,7 +222,7 @@ fn assert_refusal(cluster: &TestCluster, configure: impl FnOnce(&mut PeerSetting
     nodes[1].send(0, "frame");
     run_until(&mut nodes, |nodes| !nodes[1].events.peers.is_empty());
     assert_eq!(nodes.each_mut().map(TestNode::take_events), [vec![], vec![PeerEvent::Disconnected]]);
-    let reason = &nodes[1].transport.peers.peers[&NodeId(0)].logged_failure;
+    let reason = &nodes[1].get_peers().peers[&NodeId(0)].logged_failure;
     assert!(reason.contains(expected_text), "expected {expected_text:?} in {reason:?}");
 }
 
@@ -265,6 +281,47 @@ fn every_unanswered_dial_times_out() {
         settings.addresses.insert(NodeId(1), address.to_string());
         settings.peer_timeout = Duration::from_millis(200);
     })];
-    nodes[0].transport.peers.add_persistent_peer(NodeId(1));
-    run_until(&mut nodes, |nodes| nodes[0].transport.peers.peers[&NodeId(1)].failure_count >= 3);
+    nodes[0].add_persistent_peer(1);
+    run_until(&mut nodes, |nodes| nodes[0].get_peers().peers[&NodeId(1)].failure_count >= 3);
+}
+
+#[test]
+fn frames_arrive_in_order_while_the_links_move_between_threads() {
+    let cluster = TestCluster::new(2);
+    let mut nodes = start_pair(&cluster, |_| {});
+    nodes[0].add_persistent_peer(1);
+    let build_frame = |number: usize| Bytes::from(vec![number as u8; if number % 50 == 0 { 3 << 20 } else { 100 }]);
+    for number in 0..300 {
+        for (node_index, node) in nodes.iter_mut().enumerate() {
+            node.send(1 - node_index as u32, build_frame(number));
+            match (number + node_index) % 7 {
+                0 | 3 => node.lend_links(),
+                2 | 6 => node.transport.peers.recall_links(),
+                _ => node.run_round(Duration::ZERO),
+            }
+        }
+    }
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.events.peers.len() > 300));
+    for node in &mut nodes {
+        let frames = (0..300).map(build_frame).map(PeerEvent::Frame);
+        assert!(node.take_events().into_iter().eq([PeerEvent::Connected].into_iter().chain(frames)));
+    }
+}
+
+#[test]
+fn peer_thread_sends_no_keepalive_for_a_stalled_node() {
+    let cluster = TestCluster::new(2);
+    let mut nodes = start_pair(&cluster, |settings| settings.peer_timeout = Duration::from_secs(2));
+    nodes[0].add_persistent_peer(1);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.has_event(&PeerEvent::Connected)));
+    nodes[1].lend_links();
+    nodes[0].take_events();
+    run_until(&mut nodes[..1], |nodes| {
+        // One iteration already counts as a stall.
+        std::thread::sleep(Duration::from_millis(110));
+        nodes[0].send(1, "during the stall");
+        nodes[0].has_event(&PeerEvent::Disconnected)
+    });
+    nodes[1].run_round(Duration::ZERO);
+    assert!(nodes[1].transport.peers.find_peers().is_some(), "the round after a stall has not recalled the links");
 }
