@@ -18,7 +18,7 @@ impl DevicesView<'_> {
     /// Makes the account's connections deliver their new envelopes.
     pub fn schedule_deliveries(&mut self, shard_id: ShardId, account_id: AccountId, is_bulk: bool) {
         self.prioritize_takeovers(account_id);
-        for &(_, connection_id) in self.state.registry.get(shard_id).by_account.get(&account_id).into_iter().flatten() {
+        for &(_, connection_id) in self.state.registry.list_index_entries(shard_id, account_id).flatten() {
             if is_bulk {
                 self.state.connections.schedule_bulk_write(connection_id);
             } else {
@@ -29,11 +29,11 @@ impl DevicesView<'_> {
 
     /// Each pass makes one step from an account to its connections, so that the cache misses of a step overlap.
     pub fn prefetch_event_connections(&self, shard_id: ShardId, events: &[ShardEvent]) {
-        let devices = &self.state.registry.get(shard_id).by_account;
+        let devices = self.state.registry.get(shard_id);
         let accounts = events.iter().filter_map(|event| match event {
-            ShardEvent::MailboxesExtended { account_id, .. } => devices.get(account_id),
+            ShardEvent::MailboxesExtended { account_id, .. } => devices.find_account(*account_id),
             ShardEvent::SendAccepted { device, .. } | ShardEvent::SendCompleted { device, .. } => {
-                devices.get(&device.account_id)
+                devices.find_account(device.account_id)
             }
             _ => None,
         });
@@ -42,9 +42,7 @@ impl DevicesView<'_> {
     }
 
     pub fn report_changed_blocks(&mut self, shard_id: ShardId, account_id: AccountId) {
-        for (_, connection_id) in
-            self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default()
-        {
+        for (_, connection_id) in self.state.registry.list_account_connections(shard_id, account_id) {
             let session =
                 self.state.connections.get_session(connection_id).expect("a registered connection has a session");
             let message = DeviceListChanged { version: session.device_list_version };
@@ -54,9 +52,7 @@ impl DevicesView<'_> {
 
     /// Closes the connections of revoked and superseded devices, and tells the others of a new device list.
     pub fn check_account_connections(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
-        for (device_index, connection_id) in
-            self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default()
-        {
+        for (device_index, connection_id) in self.state.registry.list_account_connections(shard_id, account_id) {
             let account =
                 self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a connected account exists");
             let session =
@@ -93,7 +89,7 @@ impl DevicesView<'_> {
             let device = DeviceAddress { account_id, device_index: device.index };
             self.context.output.effects.push_back(Effect::CancelWakeUp { device });
         }
-        let connections = self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default();
+        let connections = self.state.registry.list_account_connections(shard_id, account_id);
         connections.into_iter().for_each(|(_, connection_id)| self.close_with_error(connection_id, error.clone()));
         self.check_request_logins(shard_id, account_id)
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Error, ErrorCode, Pong, Signal, server_message};
-use ruvo_protocol::{DeviceAddress, NodeId, ShardId, copy_message};
+use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
 use ruvo_storage::{StorageError, prefetch};
@@ -164,6 +164,21 @@ impl Connection {
             ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => None,
             ConnectionState::LoggingIn(login) => Some(login.device.account_id.shard_hash()),
             ConnectionState::LoggedIn(session) => Some(session.device.account_id.shard_hash()),
+        }
+    }
+
+    /// Continues on the replica that has the account after a split. Repeating it only costs a lookup of the mailbox's log.
+    pub fn follow_split(&mut self, parent_range: HashRange, child_id: ShardId) {
+        let (shard_id, device) = match &mut self.state {
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => return,
+            ConnectionState::LoggingIn(login) => (&mut login.shard_id, login.device),
+            ConnectionState::LoggedIn(session) => {
+                session.delivery.forget_log_addresses();
+                (&mut session.shard_id, session.device)
+            }
+        };
+        if !parent_range.contains(device.account_id.shard_hash()) {
+            *shard_id = child_id;
         }
     }
 

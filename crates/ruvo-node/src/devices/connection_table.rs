@@ -4,7 +4,7 @@
 //! longer serve its connections, their lists are *retired*: the table hides them at once, and later rounds close them.
 //! See `journal/million-connections.md`.
 
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{HashRange, ShardId};
 use ruvo_storage::SegmentedMap;
 
 use super::connection::Connection;
@@ -17,7 +17,21 @@ pub struct ConnectionTable {
     connections: SegmentedMap<ConnectionId, Box<Connection>, SEGMENT_COUNT>,
     /// The retired lists that still have connections.
     retired_list_ids: Vec<u32>,
+    divided_lists: Vec<DividedLists>,
     last_list_id: u32,
+}
+
+/// The lists of a shard that has split, whose connections may still name it instead of its child.
+pub struct DividedLists {
+    list_ids: [u32; 2],
+    parent_range: HashRange,
+    child_id: ShardId,
+}
+
+impl DividedLists {
+    pub fn new(lists: [&mut ConnectionList; 2], parent_range: HashRange, child_id: ShardId) -> Self {
+        Self { list_ids: lists.map(|list| list.list_id), parent_range, child_id }
+    }
 }
 
 /// Connections of one replica, roughly in the order of their logins. A connection is in at most one list.
@@ -51,12 +65,19 @@ impl ConnectionTable {
         self.connections.len()
     }
 
+    /// After a split, only [`Self::get_mut`] returns a connection with the right `shard_id`.
     pub fn get(&self, connection_id: &ConnectionId) -> Option<&Connection> {
         self.connections.get(connection_id).map(Box::as_ref).filter(|it| !is_hidden(it, &self.retired_list_ids))
     }
 
     pub fn get_mut(&mut self, connection_id: &ConnectionId) -> Option<&mut Connection> {
-        self.connections.get_mut(connection_id).map(Box::as_mut).filter(|it| !is_hidden(it, &self.retired_list_ids))
+        let connection = self.connections.get_mut(connection_id).filter(|it| !is_hidden(it, &self.retired_list_ids))?;
+        for lists in &self.divided_lists {
+            if connection.list_entry.is_some_and(|entry| lists.list_ids.contains(&entry.list_id)) {
+                connection.follow_split(lists.parent_range, lists.child_id);
+            }
+        }
+        Some(connection)
     }
 
     pub fn insert(&mut self, connection_id: ConnectionId, connection: Connection) {
@@ -93,6 +114,16 @@ impl ConnectionTable {
         if let Some(moved_id) = list.connection_ids.get(entry.index as usize) {
             self.get_mut(moved_id).expect("a listed connection is open").list_entry = Some(entry);
         }
+    }
+
+    /// The caller must move all connections to other lists, and then call [`Self::end_division`].
+    pub fn divide_lists(&mut self, lists: DividedLists) {
+        self.divided_lists.push(lists);
+    }
+
+    pub fn end_division(&mut self, lists: [&mut ConnectionList; 2]) {
+        let list_ids = lists.map(|list| list.list_id);
+        self.divided_lists.retain(|lists| lists.list_ids != list_ids);
     }
 
     /// Hides the connections of `list`. The caller must close them all with [`Self::pop_retired_connection`].

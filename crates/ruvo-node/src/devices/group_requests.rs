@@ -60,8 +60,8 @@ impl DevicesView<'_> {
     }
 
     pub fn report_group_head(&mut self, shard_id: ShardId, account_id: AccountId, change: &GroupHeadChanged) {
-        let devices = self.state.registry.get(shard_id).by_account.get(&account_id).cloned();
-        for (_, connection_id) in devices.into_iter().flatten() {
+        let devices = self.state.registry.list_account_connections(shard_id, account_id);
+        for (_, connection_id) in devices {
             let state = self.state.connections.by_id.get(&connection_id).map(|connection| &connection.state);
             if matches!(state, Some(ConnectionState::LoggedIn(session)) if !session.supports_group_logs) {
                 self.close_with_error(connection_id, build_upgrade_error());

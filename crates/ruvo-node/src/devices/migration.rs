@@ -30,6 +30,10 @@ pub struct Migration {
 
 impl DevicesView<'_> {
     pub fn advance_migrations(&mut self) {
+        // A migration needs complete lists.
+        if !self.state.registry.divisions.is_empty() {
+            return;
+        }
         let (now, mut redirects) = (self.context.now.instant, Vec::new());
         for (shard_id, devices) in self.state.registry.iter_mut() {
             let replica = self.shards.get_replica(shard_id);

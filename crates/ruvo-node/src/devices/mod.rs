@@ -178,6 +178,7 @@ impl Devices {
         self.connections.has_scheduled_writes()
             || !self.checked_logins.is_empty()
             || !self.retirements.is_empty()
+            || !self.registry.divisions.is_empty()
             || self.sweep.has_work()
             || self.unconfirmed_trims.has_repetitions()
     }

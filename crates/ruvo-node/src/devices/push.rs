@@ -48,7 +48,7 @@ impl DevicesView<'_> {
     }
 
     pub fn request_wake_up(&mut self, shard_id: ShardId, wake_up: WakeUp) {
-        if self.state.registry.get(shard_id).find_connection(wake_up.device).is_none() {
+        if self.state.registry.find_connection(shard_id, wake_up.device).is_none() {
             self.context.output.effects.push_back(Effect::WakeDevice(wake_up));
         } else if self.state.deferred_wake_ups.len() < MAX_DEFERRED_COUNT {
             self.state.deferred_wake_ups.push_back((self.context.now.instant + ACKNOWLEDGEMENT_TIMEOUT, wake_up));

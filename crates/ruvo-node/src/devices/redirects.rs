@@ -76,7 +76,7 @@ impl DevicesView<'_> {
 
     /// Does nothing if the connection has closed.
     pub(super) fn redirect_to_other_replica(&mut self, connection_id: ConnectionId) {
-        if let Some(shard_id) = self.state.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) {
+        if let Some(shard_id) = self.state.connections.by_id.get_mut(&connection_id).and_then(|it| it.get_shard_id()) {
             self.redirect_connection(connection_id, shard_id, true);
         }
     }

@@ -13,13 +13,26 @@ use super::{Devices, DevicesView};
 use crate::effect::ConnectionId;
 use crate::shards::CompletedSplit;
 
-/// Has an entry for each local replica. A replica's connections are closed or handed over before it is removed.
+/// The connections of one account's logged-in devices.
+pub type AccountConnections = SmallVec<[(DeviceIndex, ConnectionId); 2]>;
+
 #[derive(Default)]
-pub struct Registry(BTreeMap<ShardId, ShardDevices>);
+pub struct Registry {
+    /// Has an entry for each local replica. A replica's connections are closed or handed over before it is removed.
+    replicas: BTreeMap<ShardId, ShardDevices>,
+    /// A replica is in at most one.
+    pub divisions: Vec<Division>,
+}
+
+/// The connections of a shard that has split, which are in neither of its halves yet.
+pub struct Division {
+    pub shard_ids: [ShardId; 2],
+    pub devices: ShardDevices,
+}
 
 pub struct ShardDevices {
     /// The logged-in devices, without the logins that only make requests.
-    pub by_account: SegmentedMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>, 16>,
+    by_account: SegmentedMap<AccountId, AccountConnections, 16>,
     /// The connections in `by_account`.
     device_list: ConnectionList,
     /// The logins in progress, and those that only make requests.
@@ -29,15 +42,50 @@ pub struct ShardDevices {
 
 impl Registry {
     pub fn get(&self, shard_id: ShardId) -> &ShardDevices {
-        self.0.get(&shard_id).expect("the shard is local")
+        self.replicas.get(&shard_id).expect("the shard is local")
     }
 
     pub fn get_mut(&mut self, shard_id: ShardId) -> &mut ShardDevices {
-        self.0.get_mut(&shard_id).expect("the shard is local")
+        self.replicas.get_mut(&shard_id).expect("the shard is local")
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (ShardId, &mut ShardDevices)> {
-        self.0.iter_mut().map(|(&shard_id, devices)| (shard_id, devices))
+        self.replicas.iter_mut().map(|(&shard_id, devices)| (shard_id, devices))
+    }
+
+    /// Returns the account's entry in the replica's index, and that in its division's.
+    pub fn list_index_entries(
+        &self,
+        shard_id: ShardId,
+        account_id: AccountId,
+    ) -> impl Iterator<Item = &AccountConnections> {
+        let indexes = [self.get(shard_id)].into_iter().chain(self.find_division(shard_id));
+        indexes.filter_map(move |devices| devices.find_account(account_id))
+    }
+
+    pub fn list_account_connections(&self, shard_id: ShardId, account_id: AccountId) -> AccountConnections {
+        self.list_index_entries(shard_id, account_id).flatten().copied().collect()
+    }
+
+    pub fn find_connection(&self, shard_id: ShardId, device: DeviceAddress) -> Option<ConnectionId> {
+        let mut connections = self.list_index_entries(shard_id, device.account_id).flatten();
+        connections.find(|(index, _)| *index == device.device_index).map(|&(_, connection_id)| connection_id)
+    }
+
+    /// Returns the lists of `shard_ids` and of their divisions, which also have connections of the other half.
+    pub fn list_devices(&self, shard_ids: &[ShardId]) -> impl Iterator<Item = &ShardDevices> {
+        let divisions = self.divisions.iter().filter(|it| it.shard_ids.iter().any(|id| shard_ids.contains(id)));
+        shard_ids.iter().map(|&shard_id| self.get(shard_id)).chain(divisions.map(|it| &it.devices))
+    }
+
+    fn find_division(&self, shard_id: ShardId) -> Option<&ShardDevices> {
+        self.divisions.iter().find(|it| it.shard_ids.contains(&shard_id)).map(|it| &it.devices)
+    }
+
+    /// Returns the replica's lists and index, and then those of its division.
+    fn list_devices_mut(&mut self, shard_id: ShardId) -> impl Iterator<Item = &mut ShardDevices> {
+        let divisions = self.divisions.iter_mut().filter(move |it| it.shard_ids.contains(&shard_id));
+        self.replicas.get_mut(&shard_id).into_iter().chain(divisions.map(|it| &mut it.devices))
     }
 }
 
@@ -47,9 +95,8 @@ impl ShardDevices {
         Self { by_account: SegmentedMap::default(), device_list, login_list, migration: None }
     }
 
-    pub fn find_connection(&self, device: DeviceAddress) -> Option<ConnectionId> {
-        let connections = self.by_account.get(&device.account_id)?;
-        connections.iter().find(|(index, _)| *index == device.device_index).map(|&(_, connection_id)| connection_id)
+    pub fn find_account(&self, account_id: AccountId) -> Option<&AccountConnections> {
+        self.by_account.get(&account_id)
     }
 
     /// Returns the connections of the logged-in devices. Copying them is fast, but a round must not look all of them up.
@@ -58,7 +105,7 @@ impl ShardDevices {
     }
 
     /// Like [`Self::list_connections`], followed by the other connections that rely on the replica.
-    pub fn list_all_connections(&self) -> impl Iterator<Item = ConnectionId> {
+    pub fn list_all_connections(&self) -> impl DoubleEndedIterator<Item = ConnectionId> {
         self.list_connections().iter().chain(self.login_list.connection_ids()).copied()
     }
 
@@ -66,7 +113,7 @@ impl ShardDevices {
         [&mut self.login_list, &mut self.device_list]
     }
 
-    fn remove_connection(&mut self, account_id: AccountId, connection_id: ConnectionId) {
+    pub fn remove_connection(&mut self, account_id: AccountId, connection_id: ConnectionId) {
         if let Some(connections) = self.by_account.get_mut(&account_id) {
             connections.retain(|&mut (_, id)| id != connection_id);
             if connections.is_empty() {
@@ -77,9 +124,11 @@ impl ShardDevices {
 }
 
 impl Devices {
+    /// Shortly after a split, it is an estimate that is only 0 if the replica has none.
     pub fn count_connected_accounts(&self, shard_id: ShardId) -> usize {
         // A replica whose new state failed to load stays detached until the process exits.
-        self.registry.0.get(&shard_id).map_or(0, |devices| devices.by_account.len())
+        self.registry.replicas.get(&shard_id).map_or(0, |devices| devices.by_account.len())
+            + self.registry.find_division(shard_id).map_or(0, |devices| devices.by_account.len().div_ceil(2))
     }
 
     /// Records that the connection relies on the replica of `shard_id`. Call it when its login starts there.
@@ -92,8 +141,7 @@ impl Devices {
     pub(super) fn leave_replica(&mut self, connection_id: ConnectionId) {
         let table = &mut self.connections.by_id;
         let Some(entry) = table.get_mut(&connection_id).and_then(|it| it.list_entry.take()) else { return };
-        // A split replaces the lists.
-        let mut lists = self.registry.0.get_mut(&entry.shard_id).into_iter().flat_map(ShardDevices::list_lists_mut);
+        let mut lists = self.registry.list_devices_mut(entry.shard_id).flat_map(ShardDevices::list_lists_mut);
         if let Some(list) = lists.find(|list| list.contains(entry)) {
             table.remove_from_list(entry, list);
         }
@@ -104,25 +152,22 @@ impl DevicesView<'_> {
     /// Starts to serve a replica that was just loaded. If it is one half of a split, it gets that half's connections.
     /// `split` is given for the parent.
     pub fn attach_replica(&mut self, shard_id: ShardId, split: Option<CompletedSplit>) {
-        let devices = ShardDevices::new(shard_id, &mut self.state.connections.by_id);
-        let parent_devices = self.state.registry.0.insert(shard_id, devices);
-        match split {
-            Some(split) => {
-                let connection_ids = parent_devices.iter().flat_map(ShardDevices::list_all_connections);
-                self.divide_connections(shard_id, split, connection_ids)
-            }
-            None => self.complete_handover(shard_id),
+        if let Some(split) = split {
+            return self.begin_handover(shard_id, split);
         }
+        let devices = ShardDevices::new(shard_id, &mut self.state.connections.by_id);
+        self.state.registry.replicas.insert(shard_id, devices);
+        self.complete_handover(shard_id);
     }
 
     /// Redirects the connections of a replica that is about to be removed or replaced.
     pub fn detach_replica(&mut self, shard_id: ShardId) {
         self.redirect_shard_connections(shard_id);
-        self.state.registry.0.remove(&shard_id);
+        self.state.registry.replicas.remove(&shard_id);
     }
 
     pub(super) fn register_device(&mut self, shard_id: ShardId, device: DeviceAddress, connection_id: ConnectionId) {
-        if let Some(previous_id) = self.state.registry.get(shard_id).find_connection(device) {
+        if let Some(previous_id) = self.state.registry.find_connection(shard_id, device) {
             self.close_with_error(
                 previous_id,
                 Error::new(ErrorCode::Unavailable, "the device opened another connection"),
@@ -145,13 +190,16 @@ impl DevicesView<'_> {
     pub(super) fn unregister_connection(&mut self, connection_id: ConnectionId) {
         self.state.leave_replica(connection_id);
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
-        let devices = self.state.registry.get_mut(session.shard_id);
+        let (shard_id, account_id) = (session.shard_id, session.device.account_id);
         session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
-        devices.remove_connection(session.device.account_id, connection_id);
-        if devices.by_account.is_empty() {
-            let shard_id = session.shard_id;
+        self.state.registry.list_devices_mut(shard_id).for_each(|it| it.remove_connection(account_id, connection_id));
+        if self.state.count_connected_accounts(shard_id) == 0 {
             self.set_has_devices(shard_id, false);
         }
+    }
+
+    pub(super) fn update_has_devices(&mut self, shard_id: ShardId) {
+        self.set_has_devices(shard_id, self.state.count_connected_accounts(shard_id) > 0);
     }
 
     /// A follower with devices learns of commits at once, and applies them on the event loop.

@@ -18,6 +18,7 @@ impl DevicesView<'_> {
     /// than its queued messages and its `Redirect`.
     pub fn redirect_shard_connections(&mut self, shard_id: ShardId) {
         self.shards.take_read_waiters(shard_id);
+        self.complete_division(shard_id);
         if self.state.registry.get(shard_id).list_all_connections().next().is_none() {
             return;
         }

@@ -326,7 +326,7 @@ impl DevicesView<'_> {
     pub fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
         self.state.shedding.record_sender(device.account_id);
         self.context.stages.record_send_acceptance(device, send_sequence, self.context.now.instant);
-        let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
+        let Some(connection_id) = self.state.registry.find_connection(shard_id, device) else { return };
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
         let tracker = &mut session.sends;
         if let Some(&(.., submitted_at)) = tracker.unaccepted_sends.front() {
@@ -347,7 +347,7 @@ impl DevicesView<'_> {
     }
 
     pub fn handle_send_deferred(&mut self, shard_id: ShardId, device: DeviceAddress, reason: &str) {
-        if let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) {
+        if let Some(connection_id) = self.state.registry.find_connection(shard_id, device) {
             self.context.counters.refused_send_count += 1;
             // The shard also drops the later sends. Each stays charged for its log entry, which bounds the retries.
             let session = self.state.connections.get_session(connection_id);
@@ -361,7 +361,7 @@ impl DevicesView<'_> {
     /// Acknowledges `send` ahead of the log and returns true, if its sender is connected and it waits for nothing else.
     pub fn acknowledge_answered_send(&mut self, shard_id: ShardId, send: AnsweredSend) -> Result<bool, StorageError> {
         let AnsweredSend { device, incarnation, send_sequence } = send;
-        let connection_id = self.state.registry.get(shard_id).find_connection(device);
+        let connection_id = self.state.registry.find_connection(shard_id, device);
         let Some(session) = connection_id.and_then(|id| self.state.connections.get_session(id)) else {
             return Ok(false);
         };
@@ -378,7 +378,7 @@ impl DevicesView<'_> {
 
     /// Acknowledges a send that the shard has logged as complete, unless [`Self::acknowledge_answered_send`] has done so.
     pub fn handle_send_completed(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
-        let connection_id = self.state.registry.get(shard_id).find_connection(device);
+        let connection_id = self.state.registry.find_connection(shard_id, device);
         let Some(session) = connection_id.and_then(|id| self.state.connections.get_session(id)) else { return };
         match session.sends.answered_sequences.binary_search(&send_sequence) {
             Ok(index) => _ = session.sends.answered_sequences.remove(index),
@@ -391,7 +391,7 @@ impl DevicesView<'_> {
         if let Some(send_sequence) = completed_sequence {
             self.context.stages.record_send_completion(device, send_sequence, self.context.now.instant);
         }
-        let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
+        let Some(connection_id) = self.state.registry.find_connection(shard_id, device) else { return };
         self.state.connections.schedule_write(connection_id);
         if let Some(session) = self.state.connections.get_session(connection_id) {
             session.sends.schedule_ack(completed_sequence);

@@ -112,7 +112,7 @@ impl DevicesView<'_> {
 
     /// Plans for the connections of `shard_ids`, which are the `share` of the node's load.
     fn plan_redirects(&self, shard_ids: &[ShardId], share: f64) -> Plan {
-        let lists = Vec::from_iter(shard_ids.iter().map(|&id| self.state.registry.get(id).list_connections()));
+        let lists = Vec::from_iter(self.state.registry.list_devices(shard_ids).map(|it| it.list_connections()));
         let connection_ids = ActivityQueue::new(lists.concat());
         let duration = if share.is_finite() { Duration::ZERO } else { WITHDRAWAL_DURATION };
         Plan {
@@ -127,7 +127,8 @@ impl DevicesView<'_> {
 
     /// Returns whether the connection was open, and another replica takes it.
     fn shed_connection(&mut self, connection_id: ConnectionId) -> bool {
-        let Some(shard_id) = self.state.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) else {
+        let Some(shard_id) = self.state.connections.by_id.get_mut(&connection_id).and_then(|it| it.get_shard_id())
+        else {
             return false;
         };
         match (self.select_spare_replicas(shard_id), self.is_replica_withdrawn(shard_id)) {

@@ -39,8 +39,9 @@ impl DevicesView<'_> {
             return;
         }
         let mut drain = self.state.drain.take().unwrap_or_else(|| {
-            let replicas = self.state.registry.iter_mut();
-            let connection_ids = Vec::from_iter(replicas.flat_map(|(_, devices)| devices.list_all_connections()));
+            let shard_ids = Vec::from_iter(self.shards.list_replicas().map(|(shard_id, _)| shard_id));
+            let replicas = self.state.registry.list_devices(&shard_ids);
+            let connection_ids = Vec::from_iter(replicas.flat_map(|devices| devices.list_all_connections()));
             let tick_count = self.context.options.max_drain_duration.div_duration_f64(TICK_INTERVAL) as usize;
             let redirects_per_tick = connection_ids.len().div_ceil(tick_count.max(1)).max(MIN_REDIRECTS_PER_TICK);
             Drain { connection_ids, redirects_per_tick }

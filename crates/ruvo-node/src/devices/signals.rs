@@ -142,7 +142,7 @@ impl DevicesView<'_> {
                 }
                 let signal = Signal { header, ..template.clone() };
                 self.state.retained_signals.retain_signal(device, &signal, is_call_offer, self.context.now.instant);
-                if let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) {
+                if let Some(connection_id) = self.state.registry.find_connection(shard_id, device) {
                     self.state.connections.queue_signal(connection_id, signal);
                 }
             }

@@ -196,7 +196,7 @@ impl DevicesView<'_> {
         let trimmed_sequence = device.mailbox.trimmed_sequence();
         Ok(Some(if sequence <= trimmed_sequence {
             if has_expired { EnvelopeState::AcknowledgedOrExpired } else { EnvelopeState::Acknowledged }
-        } else if self.state.registry.get(shard_id).find_connection(address).is_some() {
+        } else if self.state.registry.find_connection(shard_id, address).is_some() {
             EnvelopeState::Unacknowledged
         } else {
             EnvelopeState::Waiting

@@ -275,6 +275,7 @@ impl Node {
 
     fn write_device_frames(&mut self) -> Result<(), StorageError> {
         self.devices().advance_retirements();
+        self.devices().advance_divisions();
         self.devices().close_swept_connections();
         self.devices().write_scheduled_connections()?;
         self.devices().advance_catch_up()
