@@ -204,6 +204,11 @@ impl Shard {
         });
     }
 
+    /// Returns how many accounts [`Self::prepare_checkpoint_write`] has yet to add.
+    pub fn count_unprepared_accounts(&self) -> usize {
+        self.checkpoint.account_ids.len()
+    }
+
     /// Adds up to `max_account_count` accounts to the write, with their captured envelopes that are still not trimmed.
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {

@@ -16,8 +16,15 @@ use crate::effect::Effect;
 pub const EVICTION_STEP_COUNT: usize = 512;
 /// One step prepares this fraction of the account cache for a checkpoint's write.
 const CHECKPOINT_STEP_COUNT: usize = 512;
-/// That many take about 0.2 ms.
+/// That many take 0.2 to 0.8 ms.
 const MAX_STEP_ACCOUNT_COUNT: usize = 96;
+/// A split's shard applies nothing meanwhile, so its steps are larger.
+const SPLIT_STEP_ACCOUNT_COUNT: usize = 512;
+/// The steps take turns with the traffic at this interval per account. Without it they would take half of a busy loop, and
+/// set the p99 of deliveries. See `journal/event-loop-offloading.md`.
+const MAX_ACCOUNT_INTERVAL: Duration = Duration::from_micros(100);
+/// A large checkpoint has a shorter interval, with which its steps take this long.
+const MAX_PACED_DURATION: Duration = Duration::from_millis(500);
 /// Another thread frees the records of a checkpoint with more. This many take a millisecond.
 const MAX_FREED_RECORD_COUNT: usize = 4_096;
 /// While a checkpoint waits for space, the stored one gets the shard's trims this often.
@@ -43,6 +50,8 @@ pub enum CheckpointState {
     Preparing {
         began_at: Instant,
         position: CheckpointPosition,
+        next_step_at: Instant,
+        account_interval: Duration,
     },
     Writing {
         began_at: Instant,
@@ -74,6 +83,7 @@ impl ShardsView<'_> {
         let largest_shard =
             largest_shard.max_by_key(|(_, replica)| replica.shard.get_sizes().modified_bytes).map(|(&id, _)| id);
         let is_short_of_memory = total_bytes >= limit * 5 / 2;
+        let is_near_memory_limit = total_bytes >= limit * 11 / 4;
         let step_account_count = match self.context.options.get_account_cache_capacity() {
             capacity if self.state.is_apply_paused => capacity.min(MAX_STEP_ACCOUNT_COUNT * CHECKPOINT_STEP_COUNT) + 1,
             capacity => (capacity / CHECKPOINT_STEP_COUNT).min(MAX_STEP_ACCOUNT_COUNT) + 1,
@@ -130,14 +140,20 @@ impl ShardsView<'_> {
                 } else {
                     compact_bytes.into_iter().for_each(|bytes| shard.make_checkpoint_compact(bytes));
                     self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
-                    replica.checkpoint = CheckpointState::Preparing { began_at, position };
+                    let account_count = shard.count_unprepared_accounts().max(1) as u32;
+                    let account_interval = MAX_ACCOUNT_INTERVAL.min(MAX_PACED_DURATION / account_count);
+                    replica.checkpoint =
+                        CheckpointState::Preparing { began_at, position, next_step_at: now, account_interval };
                 }
             }
             lacks_disk_space |= matches!(replica.checkpoint, CheckpointState::Reclaiming { .. });
-            if let CheckpointState::Preparing { began_at, position } = replica.checkpoint
-                && let Some(write) =
-                    shard.prepare_checkpoint_write(if is_splitting { usize::MAX } else { step_account_count })
+            if let CheckpointState::Preparing { began_at, position, ref mut next_step_at, account_interval } =
+                replica.checkpoint
+                && (*next_step_at <= now || is_splitting || is_near_memory_limit)
             {
+                let account_count = step_account_count.max(if is_splitting { SPLIT_STEP_ACCOUNT_COUNT } else { 0 });
+                *next_step_at += account_interval * account_count as u32;
+                let Some(write) = shard.prepare_checkpoint_write(account_count) else { continue };
                 replica.checkpoint = CheckpointState::Writing { began_at };
                 self.context.replication.write_checkpoint(
                     shard_id,
