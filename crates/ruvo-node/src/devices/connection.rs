@@ -10,8 +10,7 @@ use ruvo_protocol::wire::{Error, ErrorCode, Pong, Signal, server_message};
 use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
-use ruvo_storage::{StorageError, prefetch};
-use smallvec::SmallVec;
+use ruvo_storage::StorageError;
 
 use super::connection_table::{ConnectionTable, ListEntry};
 use super::decoded_frame::{DecodedFrame, DecodedMessage, PreparedSend};
@@ -200,7 +199,7 @@ impl Connections {
     }
 
     pub fn prefetch(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
-        connection_ids.filter_map(|id| self.by_id.get(&id)).for_each(prefetch);
+        connection_ids.for_each(|connection_id| self.by_id.prefetch_connection(connection_id));
     }
 
     /// Makes the next flush write whatever the connection has to send.
@@ -336,9 +335,8 @@ impl DevicesView<'_> {
 
     /// The first pass loads the connections and the second their accounts, so that the cache misses of a pass overlap.
     fn prefetch_mailboxes(&self, connection_ids: &[ConnectionId]) {
-        let connections = connection_ids.iter().filter_map(|id| self.state.connections.by_id.get(id));
-        let connections: SmallVec<[_; PREFETCH_COUNT]> = connections.inspect(|&it| prefetch(it)).collect();
-        for connection in connections {
+        self.state.connections.prefetch(connection_ids.iter().copied());
+        for connection in connection_ids.iter().filter_map(|id| self.state.connections.by_id.get(id)) {
             if let ConnectionState::LoggedIn(session) = &connection.state {
                 self.shards.get_replica(session.shard_id).shard().prefetch_account(session.device.account_id);
             }

@@ -5,7 +5,7 @@
 //! See `journal/million-connections.md`.
 
 use ruvo_protocol::{HashRange, ShardId};
-use ruvo_storage::SegmentedMap;
+use ruvo_storage::{SegmentedMap, prefetch};
 
 use super::connection::Connection;
 use crate::effect::ConnectionId;
@@ -80,6 +80,11 @@ impl ConnectionTable {
         Some(connection)
     }
 
+    /// Starts to load the connection into the CPU's caches. [`Self::get`] would wait for that.
+    pub fn prefetch_connection(&self, connection_id: ConnectionId) {
+        self.connections.get(&connection_id).map(Box::as_ref).into_iter().for_each(prefetch);
+    }
+
     pub fn insert(&mut self, connection_id: ConnectionId, connection: Connection) {
         self.connections.insert(connection_id, Box::new(connection));
     }
@@ -141,7 +146,6 @@ impl ConnectionTable {
     }
 }
 
-/// Reads `connection` only if a list is retired, so that a prefetch does not wait for its own miss.
 fn is_hidden(connection: &Connection, retired_list_ids: &[u32]) -> bool {
     retired_list_ids.iter().any(|&list_id| connection.list_entry.is_some_and(|entry| entry.list_id == list_id))
 }

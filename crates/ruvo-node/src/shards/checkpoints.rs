@@ -7,7 +7,7 @@ use ruvo_replication::CheckpointPosition;
 use ruvo_shard::RUN_FEATURE_VERSION;
 
 use super::chunk_checkpoints::select_compact_size;
-use super::shard_cell::ShardSizes;
+use super::shard_cell::{ShardSizes, Step};
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
 use crate::effect::Effect;
@@ -52,6 +52,8 @@ pub enum CheckpointState {
         position: CheckpointPosition,
         next_step_at: Instant,
         account_interval: Duration,
+        /// At least this many accounts remain.
+        remaining_count: usize,
     },
     Writing {
         began_at: Instant,
@@ -91,6 +93,7 @@ impl ShardsView<'_> {
 
         let mut lacks_disk_space = false;
         for (&shard_id, replica) in &mut self.state.replicas {
+            let is_idle_follower = replica.is_idle_follower();
             let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
             if uses_runs && !std::mem::replace(&mut replica.uses_runs, true) {
                 shard.enable_runs();
@@ -140,19 +143,36 @@ impl ShardsView<'_> {
                 } else {
                     compact_bytes.into_iter().for_each(|bytes| shard.make_checkpoint_compact(bytes));
                     self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
-                    let account_count = shard.count_unprepared_accounts().max(1) as u32;
-                    let account_interval = MAX_ACCOUNT_INTERVAL.min(MAX_PACED_DURATION / account_count);
-                    replica.checkpoint =
-                        CheckpointState::Preparing { began_at, position, next_step_at: now, account_interval };
+                    let remaining_count = shard.count_unprepared_accounts();
+                    let account_interval = MAX_ACCOUNT_INTERVAL.min(MAX_PACED_DURATION / remaining_count.max(1) as u32);
+                    replica.checkpoint = CheckpointState::Preparing {
+                        began_at,
+                        position,
+                        next_step_at: now,
+                        account_interval,
+                        remaining_count,
+                    };
                 }
             }
             lacks_disk_space |= matches!(replica.checkpoint, CheckpointState::Reclaiming { .. });
-            if let CheckpointState::Preparing { began_at, position, ref mut next_step_at, account_interval } =
-                replica.checkpoint
+            if let CheckpointState::Preparing {
+                began_at,
+                position,
+                ref mut next_step_at,
+                account_interval,
+                ref mut remaining_count,
+            } = replica.checkpoint
                 && (*next_step_at <= now || is_splitting || is_near_memory_limit)
             {
                 let account_count = step_account_count.max(if is_splitting { SPLIT_STEP_ACCOUNT_COUNT } else { 0 });
                 *next_step_at += account_interval * account_count as u32;
+                *remaining_count = remaining_count.saturating_sub(account_count);
+                if *remaining_count > 0
+                    && is_idle_follower
+                    && self.state.offloading.queue_step(shard_id, shard, Step::Checkpoint { account_count })
+                {
+                    continue;
+                }
                 let Some(write) = shard.prepare_checkpoint_write(account_count) else { continue };
                 replica.checkpoint = CheckpointState::Writing { began_at };
                 self.context.replication.write_checkpoint(

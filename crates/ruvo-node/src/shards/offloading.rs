@@ -7,7 +7,7 @@
 //! | A follower with devices | A task | Until the loop has applied the leaders' entries. Sessions need its events |
 //! | An *idle follower*, without devices | A task | Until its next use or the next tick |
 //!
-//! A task also decodes a follower's new entries before they commit.
+//! A task also decodes a follower's new entries before they commit, and prepares an idle follower's checkpoints.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use bytes::Bytes;
 use ruvo_protocol::ShardId;
 use ruvo_shard::LoadPriority;
 
-use super::shard_cell::{ApplyTask, Step, StepResults};
+use super::shard_cell::{ApplyTask, ShardCell, Step, StepResults};
 use super::{Shards, ShardsView};
 
 /// How a runtime offers its other threads.
@@ -41,6 +41,27 @@ struct Loan {
     is_awaited: bool,
 }
 
+impl Offloading {
+    /// Lends `cell` for `step`, and returns whether it did.
+    pub(super) fn queue_step(&mut self, shard_id: ShardId, cell: &mut ShardCell, step: Step) -> bool {
+        let Some(executor) = &self.executor else { return false };
+        // A lent shard starts no loads.
+        let priorities = [LoadPriority::Entry, LoadPriority::Request];
+        let shard = cell.find_present_shard();
+        if shard.is_some_and(|shard| priorities.into_iter().any(|priority| shard.count_queued_loads(priority) > 0)) {
+            return false;
+        }
+        let loan = self.loans.entry(shard_id).or_default();
+        loan.queued_bytes += match &step {
+            Step::Prepare { entry, .. } | Step::Apply { entry, .. } => entry.len(),
+            Step::Checkpoint { .. } => executor.min_task_bytes.max(1),
+        };
+        loan.is_awaited |= matches!(step, Step::Apply { is_awaited: true, .. });
+        cell.queue_step(step);
+        true
+    }
+}
+
 impl Shards {
     pub fn set_apply_executor(&mut self, executor: ApplyExecutor) {
         self.offloading.executor = Some(executor);
@@ -58,29 +79,19 @@ impl Shards {
     /// [`ShardsView::start_awaited_tasks`] before anything uses a session.
     pub fn queue_committed_entry(&mut self, shard_id: ShardId, index: u64, entry: &Bytes) -> bool {
         let is_awaited = self.find_replica(shard_id).is_some_and(|replica| !replica.is_idle_follower());
-        self.queue_step(shard_id, index, entry, Step::Apply { is_awaited })
+        self.queue_step(shard_id, Step::Apply { index, entry: entry.clone(), is_awaited })
     }
 
     /// Queues the preparation of a follower's new entry, and returns whether it did.
     pub(super) fn queue_new_entry(&mut self, shard_id: ShardId, index: u64, entry: &Bytes) -> bool {
         self.find_replica(shard_id).is_some_and(|replica| !replica.is_leader)
-            && self.queue_step(shard_id, index, entry, Step::Prepare)
+            && self.queue_step(shard_id, Step::Prepare { index, entry: entry.clone() })
     }
 
-    fn queue_step(&mut self, shard_id: ShardId, index: u64, entry: &Bytes, step: Step) -> bool {
-        let replica = self.offloading.executor.as_ref().and_then(|_| self.replicas.get_mut(&shard_id));
-        let Some(replica) = replica else { return false };
-        // A lent shard starts no loads.
-        let priorities = [LoadPriority::Entry, LoadPriority::Request];
-        let shard = replica.shard.find_present_shard();
-        if shard.is_some_and(|shard| priorities.into_iter().any(|priority| shard.count_queued_loads(priority) > 0)) {
-            return false;
-        }
-        let loan = self.offloading.loans.entry(shard_id).or_default();
-        loan.queued_bytes += entry.len();
-        loan.is_awaited |= matches!(step, Step::Apply { is_awaited: true });
-        replica.shard.queue_step(index, entry.clone(), step);
-        true
+    fn queue_step(&mut self, shard_id: ShardId, step: Step) -> bool {
+        self.replicas
+            .get_mut(&shard_id)
+            .is_some_and(|replica| self.offloading.queue_step(shard_id, &mut replica.shard, step))
     }
 
     /// Returns a replica that has a loan, and whose shard is back unless `includes_lent`.

@@ -33,12 +33,14 @@ pub struct ShardSizes {
     pub unstored_bytes: UnstoredBytes,
 }
 
-/// What is done with an entry.
+/// What is done with a lent shard.
 pub enum Step {
     /// See [`Shard::prepare_entry`].
-    Prepare,
+    Prepare { index: u64, entry: Bytes },
     /// See [`Shard::apply_prepared_entry`]. Unless `is_awaited`, only the events that concern an idle follower are kept.
-    Apply { is_awaited: bool },
+    Apply { index: u64, entry: Bytes, is_awaited: bool },
+    /// See [`Shard::prepare_checkpoint_write`]. It must not be the last step of the checkpoint.
+    Checkpoint { account_count: usize },
 }
 
 /// The consequences of the steps that have run.
@@ -57,8 +59,7 @@ pub struct ApplyTask(Arc<Mutex<Loan>>);
 #[derive(Default)]
 struct Loan {
     shard: Option<Box<Shard>>,
-    /// Each with its entry and that entry's index.
-    steps: Vec<(u64, Bytes, Step)>,
+    steps: Vec<Step>,
     results: StepResults,
 }
 
@@ -98,11 +99,11 @@ impl ShardCell {
     }
 
     /// Lends the shard, unless it is lent. It waits for a running task.
-    pub fn queue_step(&mut self, index: u64, entry: Bytes, step: Step) {
+    pub fn queue_step(&mut self, step: Step) {
         self.lent_sizes = self.get_sizes();
         let mut loan = lock_loan(&self.loan);
         loan.shard = self.shard.take().or(loan.shard.take());
-        loan.steps.push((index, entry, step));
+        loan.steps.push(step);
     }
 
     pub fn create_task(&self) -> ApplyTask {
@@ -165,8 +166,15 @@ impl Loan {
             return;
         }
         let mut events = Vec::new();
-        let run_step = |(index, entry, step)| {
-            let Step::Apply { is_awaited } = step else { return shard.prepare_entry(index, &entry).map(drop) };
+        let run_step = |step| {
+            let (index, entry, is_awaited) = match step {
+                Step::Apply { index, entry, is_awaited } => (index, entry, is_awaited),
+                Step::Prepare { index, entry } => return shard.prepare_entry(index, &entry).map(drop),
+                Step::Checkpoint { account_count } => {
+                    assert!(shard.prepare_checkpoint_write(account_count).is_none(), "a task completed a checkpoint");
+                    return Ok(());
+                }
+            };
             shard.apply_prepared_entry(index, &entry)?;
             shard.take_events(&mut events);
             results.event_count += events.len();
