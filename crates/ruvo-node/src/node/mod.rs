@@ -1,5 +1,6 @@
 //! The node's public API. It owns the components, and passes inputs and events to them.
 
+mod activity;
 mod admin;
 mod device_inputs;
 mod inspection;
@@ -18,6 +19,7 @@ use ruvo_replication::Replication;
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{DiskCondition, Storage, StorageError};
 
+use self::activity::Activity;
 pub use self::objects::SweepScope;
 use crate::config::NodeConfig;
 use crate::context::{ClusterClock, Context, Counters, Output};
@@ -47,6 +49,7 @@ pub struct Node {
     /// Whether the last round has left changes for a WAL append at `pause_end`.
     has_held_append: bool,
     next_tick_at: Instant,
+    activity: Activity,
     /// When timers last ran.
     last_timeout_at: Instant,
     /// An empty buffer, kept for its capacity.
@@ -113,6 +116,7 @@ impl Node {
             pause_end: now.instant,
             has_held_append: false,
             next_tick_at: now.instant,
+            activity: Activity::default(),
             last_timeout_at: now.instant,
             shard_events: Vec::new(),
         };

@@ -18,7 +18,10 @@ impl Node {
         loop {
             while let Some(event) = self.context.replication.poll_event() {
                 let is_output = matches!(event, Event::SendToPeer { .. } | Event::RunJob(_));
-                self.needs_full_round |= !is_output;
+                if !is_output {
+                    self.needs_full_round = true;
+                    self.activity.record_event();
+                }
                 if let Event::Committed { shard, index, ref data } = event
                     && self.shards.queue_committed_entry(shard, index, data)
                 {

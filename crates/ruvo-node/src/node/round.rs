@@ -161,6 +161,9 @@ impl Node {
         self.context.replication.handle_timeout(now);
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
+            if self.activity.check_idleness(self.context.counters.received_device_bytes) {
+                self.next_tick_at = self.next_tick_at.max(self.context.replication.poll_timeout());
+            }
             self.run_tick();
         }
     }
