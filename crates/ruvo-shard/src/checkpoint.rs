@@ -31,6 +31,8 @@ use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION};
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
 /// The accounts whose misses of the CPU's caches overlap.
 const PREFETCHED_ACCOUNT_COUNT: usize = 32;
+/// A write reserves memory for the new envelopes of this many mailboxes per modified account.
+const RESERVED_MAILBOXES_PER_ACCOUNT: usize = 4;
 
 /// How a checkpoint stores its envelopes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -195,7 +197,8 @@ impl Shard {
                 revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
                 is_previous_compact: self.checkpoint.compact.retained_bytes > 0,
             },
-            new_envelopes: Vec::new(),
+            // Its growth would cause hundreds of page faults in one round.
+            new_envelopes: Vec::with_capacity(self.checkpoint.account_ids.len() * RESERVED_MAILBOXES_PER_ACCOUNT),
             envelope_log: Arc::new(envelope_log),
             has_expired: false,
             records: self.records.begin_checkpoint(),
