@@ -53,6 +53,7 @@ enum Command {
     Lend(Box<Peers>),
     Send(NodeId, Bytes),
     Update { addresses: BTreeMap<NodeId, String>, refused_nodes: BTreeSet<NodeId>, persistent_peers: Vec<NodeId> },
+    RefuseProcess(NodeId),
     Recall,
 }
 
@@ -138,6 +139,10 @@ impl PeerDriver {
         self.submit_command(Command::Update { addresses, refused_nodes, persistent_peers });
     }
 
+    pub fn refuse_process(&mut self, node_id: NodeId) {
+        self.submit_command(Command::RefuseProcess(node_id));
+    }
+
     pub fn flush(&mut self) {
         match (&mut self.peers, &self.thread) {
             (Some(peers), _) => peers.flush(),
@@ -183,6 +188,11 @@ impl PeerDriver {
     #[cfg(test)]
     pub(super) fn find_peers(&self) -> Option<&Peers> {
         self.peers.as_deref()
+    }
+
+    #[cfg(test)]
+    pub(super) fn find_peers_mut(&mut self) -> Option<&mut Peers> {
+        self.peers.as_deref_mut()
     }
 
     fn submit_command(&mut self, command: Command) {
@@ -306,6 +316,7 @@ fn apply_command(peers: &mut Peers, command: Command) {
         Command::Update { addresses, refused_nodes, persistent_peers } => {
             peers.update_peers(addresses, refused_nodes, &persistent_peers)
         }
+        Command::RefuseProcess(node_id) => peers.refuse_process(node_id),
         Command::Lend(_) | Command::Recall => unreachable!("only the peer thread gets these"),
     }
 }

@@ -246,17 +246,18 @@ fn dialer_needs_its_own_certificate_and_the_same_cluster() {
 fn refused_process_is_told_to_upgrade_and_its_successor_connects() {
     let cluster = TestCluster::new(2);
     let mut nodes = start_pair(&cluster, |settings| settings.peer_timeout = TEST_TIMEOUT);
-    nodes[1].transport.peers.add_persistent_peer(NodeId(0));
+    nodes[1].add_persistent_peer(0);
     run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.has_event(&PeerEvent::Connected)));
     nodes[0].transport.peers.refuse_process(NodeId(1));
-    run_until(&mut nodes, |nodes| nodes[1].transport.peers.peers[&NodeId(0)].logged_failure.contains("upgrade node 1"));
+    run_until(&mut nodes, |nodes| nodes[1].get_peers().peers[&NodeId(0)].logged_failure.contains("upgrade node 1"));
     nodes[0].take_events();
     nodes[0].send(1, "refused");
     run_until(&mut nodes, |nodes| !nodes[0].events.peers.is_empty());
     assert_eq!(nodes[0].take_events(), [PeerEvent::Disconnected]);
     assert!(!nodes[1].has_frame("refused"));
 
-    nodes[1].transport.peers.hello = super::Hello::new(cluster.cluster_map.cluster_id, NodeId(1));
+    nodes[1].transport.peers.find_peers_mut().unwrap().hello =
+        super::Hello::new(cluster.cluster_map.cluster_id, NodeId(1));
     run_until(&mut nodes, |nodes| nodes[0].has_event(&PeerEvent::Connected));
 }
 
@@ -290,7 +291,8 @@ fn frames_arrive_in_order_while_the_links_move_between_threads() {
     let cluster = TestCluster::new(2);
     let mut nodes = start_pair(&cluster, |_| {});
     nodes[0].add_persistent_peer(1);
-    let build_frame = |number: usize| Bytes::from(vec![number as u8; if number % 50 == 0 { 3 << 20 } else { 100 }]);
+    let build_frame =
+        |number: usize| Bytes::from(vec![number as u8; if number.is_multiple_of(50) { 3 << 20 } else { 100 }]);
     for number in 0..300 {
         for (node_index, node) in nodes.iter_mut().enumerate() {
             node.send(1 - node_index as u32, build_frame(number));
