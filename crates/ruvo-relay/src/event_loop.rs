@@ -211,6 +211,10 @@ impl EventLoop {
                 self.node.submit_account_state(change, now);
                 Ok(true.into())
             }
+            // That command would expect the recovery to supersede the shard's children.
+            AdminRequest::RecoverShard { scope: None, dry_run: false, .. } => {
+                return Err("the request has no scope, so it is from an earlier release; upgrade `ruvo`".to_owned());
+            }
             AdminRequest::RecoverShard { shard_id, scope, dry_run } => serde_json::to_value(
                 self.node
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)

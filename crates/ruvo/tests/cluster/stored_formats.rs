@@ -1,14 +1,15 @@
 //! Every later version must open the files that an earlier one wrote: the disks, a backup and the configuration.
 //!
 //! Before a release that changes a format, raise `NEXT_FIXTURE_NAME`, write its archive with
-//! `cargo test -p ruvo --test cluster write_fixture -- --ignored`, and keep the earlier archives.
+//! `cargo test -p ruvo --test cluster write_fixture -- --ignored`, and keep the earlier archives. Archive 1 is from
+//! release 0.1.0, 2 from a development build of 0.3.0, 3 from release 0.2.0, and 4 from commit 3954f13c of 0.3.0.
 
 use std::fs::{self, File};
 
 use futures_util::future::join_all;
 use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_controller::ClusterMap;
-use ruvo_protocol::{AccountId, ClientConfig};
+use ruvo_protocol::{AccountId, ClientConfig, MIN_FEATURE_VERSION};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{RelayConfig, read_toml_file};
 use ruvo_session::test_identity::TestAccount;
@@ -18,7 +19,7 @@ use crate::archives::{create_cluster, get_fixture_directory, install_disks, unpa
 use crate::device::Device;
 use crate::fixture::{TestCluster, run_command, wait_until, write_feature_version};
 
-const NEXT_FIXTURE_NAME: &str = "relay-2.tar.gz";
+const NEXT_FIXTURE_NAME: &str = "relay-5.tar.gz";
 const SENDER_SEED: u128 = 100;
 const RECIPIENT_COUNT: u128 = 8;
 /// The backup and the stores have these messages. Only the WALs have the rest.
@@ -92,6 +93,9 @@ async fn envelopes_of_earlier_disks_move_to_runs_once_the_upgrade_is_finalized()
         };
         let write_checkpoints =
             |name| cluster.run_admin(&["backup", "--output", cluster.directory().join(name).to_str().unwrap()]);
+        wait_until("the migration of the map", || {
+            cluster.administrator().fetch_cluster_map().feature_version == feature_version.max(MIN_FEATURE_VERSION)
+        });
         write_checkpoints("before");
         assert_eq!(cluster.nodes().iter().any(has_runs), feature_version >= 4, "0.2.0 cannot open a disk with runs");
         cluster.run_admin(&["finalize-upgrade"]);
