@@ -40,7 +40,7 @@ impl Shards {
         }
         let voters = &self.replicas[&shard_id].nodes;
         let levels = voters.iter().filter_map(|node_id| self.disk_levels.get(node_id).copied());
-        // Replication does not know the levels of nodes of version 0.1.0.
+        // Replication's verdict follows only with the leader's next heartbeat.
         let is_minority = 2 * levels.clone().count() < voters.len();
         let is_needed = !is_minority || !context.replication.has_quorum_with_space(shard_id);
         levels.max().filter(|_| is_needed).unwrap_or(DiskLevel::Normal)

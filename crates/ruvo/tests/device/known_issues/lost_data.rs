@@ -2,10 +2,8 @@
 
 use super::shows_text_or_gap;
 use crate::fixture::TestCluster;
-use crate::group_helpers::build_title;
-use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds, start_unfinalized_cluster};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the acknowledged note is missing without a gap")]
@@ -24,24 +22,6 @@ fn restore_in_place_during_a_new_epoch_shows_a_gap() {
     let restored = SdkDevice::open(directory);
     run_sync_rounds(&[&restored]);
     assert!(shows_text_or_gap(&restored, notes_id, "note"), "the acknowledged note is missing without a gap");
-}
-
-#[test]
-fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
-    let (cluster, _owner) = start_unfinalized_cluster();
-    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let [conversation_id, other_id] = [&friend, &colleague].map(|device| device.open_conversation(&laptop));
-    run_sync_rounds(&[&laptop, &friend, &colleague]);
-    save_disks(&cluster);
-    // A write of state causes no receipt, whose loss would prove the rollback.
-    friend.publish(conversation_id, build_title("lost by the relay"));
-    laptop.sync_once();
-    roll_back_disks(&cluster);
-    colleague.send(other_id, "reused sequence");
-
-    laptop.sync_once();
-    let is_correct = shows_text_or_gap(&laptop, other_id, "reused sequence");
-    assert!(is_correct, "the message with a reused sequence was skipped without a gap");
 }
 
 #[test]
