@@ -47,7 +47,7 @@ the old majority keeps serving.
 - **SDK:** the search for a group's creation in single peeks.
 - **Simulator:** four allowances for version 1: a missing position, a wrong time, an unverifiable cursor, and no clock jumps or reverted machines. Seeds that
   started at version 2 now start at 3. Those at version 1 remain, and test the migration.
-- **Tests:** 17 of removed mechanisms, among them the expected failure of a rollback before `finalize-upgrade`, which now passed. Two tests of full disks used
+- **Tests:** 18 of removed mechanisms, among them two expected failures of a rollback at version 1. The one with a real cluster now passed at version 3. Two tests of full disks used
   version 2 to make a checkpoint wait. They now run at version 3, where it is compact, so they check the same promise on another path.
 
 ## What stays

@@ -11,20 +11,6 @@ const TIME_MS: u64 = 1_800_000_000_000;
 const DAY_MS: u64 = 86_400_000;
 
 #[test]
-#[should_panic(expected = "the cursor skips the new envelope")]
-fn rollback_before_the_upgrade_is_finalized_requires_a_resync() {
-    let [sender, recipient] = [1, 2].map(TestAccount::new);
-    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
-    shard.write_checkpoint();
-    shard.apply(sender.build_send(1, &[&recipient], "lost"));
-    let cursor = shard.shard.build_cursor(CLUSTER_ID, 1);
-    shard.restart();
-    shard.apply(sender.build_send(1, &[&recipient], "new"));
-    let reader = shard.shard.open_reader(recipient.device, CLUSTER_ID, Some(&cursor)).unwrap();
-    assert!(reader.is_err(), "the cursor skips the new envelope");
-}
-
-#[test]
 #[should_panic(expected = "the token served a second account")]
 fn token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump() {
     let [first, second] = [1, 2].map(TestAccount::new);
