@@ -1,9 +1,10 @@
 //! Times the calls of the SDK and the commands of `ruvo device` on one store.
 
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use ruvo_client::{Change, Client, Content, Direction, Identity, StateScope, StoreOptions};
+use ruvo_client::{AccountId, Conversation, ConversationId, FileOptions, GroupPolicy, Change, Client, Content, Direction, Identity, StateScope, StoreOptions};
 use ruvo_cluster::LocalCluster;
 use serde_json::Value;
 
@@ -12,6 +13,7 @@ use crate::measured::{Measurement, find_largest_conversation};
 
 const ROUND_COUNT: usize = 5;
 const BATCH_LENGTH: usize = 100;
+const FILE_CONTENT: [u8; 1_000] = [7; 1_000];
 
 /// Times `$call` under the name of its method.
 macro_rules! time_method {
@@ -24,48 +26,116 @@ macro_rules! time_method {
 pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions, mut times: Measurement) -> Result<Measurement> {
     for round in 0..ROUND_COUNT {
         let client = times.time_call("open", || Client::open(store, TIMEOUT))?;
-        time_method!(times, client.list_recent_conversations(50));
-        let conversation = find_largest_conversation(&client, time_method!(times, client.list_conversations()))?;
+        let recent_conversations = time_method!(times, client.list_recent_conversations(50));
+        let conversations = time_method!(times, client.list_conversations());
+        ensure!(conversations.starts_with(&recent_conversations), "the lists of conversations differ");
+        let conversation = find_largest_conversation(&client, conversations)?;
         let (id, peer) = (conversation.id, conversation.direct_peer.context("the conversation is a group")?);
-        time_method!(times, client.get_conversation(id));
-        time_method!(times, client.list_members(id));
-        time_method!(times, client.list_devices());
-        time_method!(times, client.get_state(id, StateScope::Conversation, "title"));
-        let oldest = time_method!(times, client.read_messages(id, Direction::Forward, None, 50)).remove(0);
-        time_method!(times, client.get_message(id, Identity { author: oldest.author, id: oldest.id }));
-        time_method!(times, client.mark_read(id));
-        let message_id = time_method!(times, client.send_text(id, "Hello")).operation_id;
-        time_method!(times, client.edit_text(id, message_id, "Hi"));
-        time_method!(times, client.get_delivery(id, message_id));
-        time_method!(times, client.delete_message(id, message_id));
-        time_method!(times, client.submit_batch(id, vec![Change::Send(Content::from_text("Hello")); BATCH_LENGTH]));
-        time_method!(times, client.open_direct_conversation(peer));
-        let group_id = time_method!(times, client.create_group(&[peer])).conversation_id;
-        time_method!(times, client.submit(group_id, Change::RemoveMembers(vec![peer])));
-        time_method!(times, client.set_delivery_receipts(false));
+        ensure!(time_method!(times, client.get_conversation(id)) == conversation, "the conversation differs");
+        time_message_calls(&client, id, &mut times)?;
+        ensure!(time_method!(times, client.open_direct_conversation(peer)).conversation_id == id, "the ID differs");
+        let group_id = time_group_calls(&client, peer, &mut times)?;
         time_method!(times, client.flush(TIMEOUT));
-        time_method!(times, client.sync(TIMEOUT));
-        let receipt = client.send_text(id, "Hello")?;
-        time_method!(times, client.wait_for_acknowledgement(&receipt, TIMEOUT));
-        time_method!(times, client.verify_accounts(&[peer], TIMEOUT));
-        time_method!(times, client.compute_safety_number(peer, TIMEOUT));
-        time_method!(times, client.schedule_history_audit());
-
-        let directory = store.directory.with_extension(format!("linked-{round}"));
-        let code =
-            times.time_call("request_link", || Client::request_link(&directory, cluster.client_config(), TIMEOUT))?;
-        time_method!(times, client.approve_link(&code, TIMEOUT));
-        times.time_call("complete_link", || Client::complete_link(&directory, TIMEOUT))?;
-        time_method!(times, client.revoke_device(code.device_id(), TIMEOUT));
-        time_method!(times, client.prune_history(None, 0));
+        let report = times.time_call("sync, first of a connection", || client.sync(TIMEOUT))?;
+        ensure!(time_method!(times, client.sync(TIMEOUT)).pending_count + report.pending_count == 0, "{report:?}");
+        ensure!(time_method!(times, client.read_group_log(group_id, 0, 50)).len() == 3, "the log is incomplete");
+        ensure!(time_method!(times, client.list_failed_operations(None)).is_empty(), "an operation has failed");
+        time_online_calls(&client, id, peer, &mut times)?;
+        time_device_calls(cluster, &client, &store.directory.with_extension(format!("linked-{round}")), &mut times)?;
+        ensure!(time_method!(times, client.prune_history(None, 0)) == 0, "a message was pruned");
         times.time_call("close", || {
             drop(client);
             Ok(())
         })?;
     }
     let client = Client::open(store, TIMEOUT)?;
+    times.time_call("replace_recovery_key", || client.replace_recovery_key(TIMEOUT).and_then(|_| client.flush(TIMEOUT)))?;
+    time_method!(times, client.enable_backup(TIMEOUT));
+    times.time_call("back_up of everything", || client.back_up(TIMEOUT))?;
+    let id = find_largest_conversation(&client, client.list_conversations()?)?.id;
+    for _ in 0..ROUND_COUNT {
+        client.wait_for_acknowledgement(&client.send_text(id, "Hello")?, TIMEOUT)?;
+        let status = times.time_call("back_up of one message", || client.back_up(TIMEOUT))?;
+        ensure!(time_method!(times, client.fetch_backup_status(TIMEOUT)) == Some(status), "the backup's status differs");
+    }
+    time_method!(times, client.disable_backup(TIMEOUT));
     times.time_call("prune_history of everything", || client.prune_history(None, u64::MAX))?;
+    ensure!(client.list_conversations()?.iter().all(|it| it.last_message.is_none()), "a message was not pruned");
     Ok(times)
+}
+
+fn time_message_calls(client: &Client, id: ConversationId, times: &mut Measurement) -> Result<()> {
+    ensure!(time_method!(times, client.list_members(id)).len() == 2, "a member is missing");
+    time_method!(times, client.list_gaps());
+    let oldest = time_method!(times, client.read_messages(id, Direction::Forward, None, 50)).remove(0);
+    ensure!(time_method!(times, client.get_message(id, oldest.identity())).as_ref() == Some(&oldest), "the message differs");
+    time_method!(times, client.mark_messages_read(id, &[oldest.identity()]));
+    time_method!(times, client.mark_read(id));
+    time_method!(times, client.accept_conversation(id));
+    time_method!(times, client.set_muted(id, false));
+    time_method!(times, client.set_message_lifetime(id, None));
+    time_method!(times, client.set_delivery_receipts(false));
+    let message_id = time_method!(times, client.send_text(id, "Hello")).operation_id;
+    time_method!(times, client.edit_text(id, message_id, "Hi"));
+    let Conversation { unread_count, last_message, .. } = client.get_conversation(id)?;
+    ensure!(unread_count == 0 && last_message.is_some_and(|it| it.text() == Some("Hi")), "a change is not shown");
+    time_method!(times, client.get_delivery(id, message_id));
+    time_method!(times, client.delete_message(id, message_id));
+    time_method!(times, client.submit_batch(id, vec![Change::Send(Content::from_text("Hello")); BATCH_LENGTH]));
+    let scope = StateScope::Conversation;
+    time_method!(times, client.submit(id, Change::SetState { scope, key: "title".into(), value: "Title".into() }));
+    ensure!(time_method!(times, client.get_state(id, scope, "title")).is_some_and(|it| it == "Title"), "the title differs");
+    Ok(())
+}
+
+/// Returns a new group, which has three changes of members or policy.
+fn time_group_calls(client: &Client, peer: AccountId, times: &mut Measurement) -> Result<ConversationId> {
+    let id = time_method!(times, client.create_group(&[peer])).conversation_id;
+    let policy = GroupPolicy { only_admins_post: true, ..GroupPolicy::default() };
+    time_method!(times, client.set_group_policy(id, policy));
+    ensure!(time_method!(times, client.get_group_policy(id)) == policy, "the policy differs");
+    client.send_text(id, "Hello")?;
+    times.time_call("submit of a removal", || client.submit(id, Change::RemoveMembers(vec![peer])))?;
+    time_method!(times, client.delete_conversation(id));
+    Ok(id)
+}
+
+fn time_online_calls(client: &Client, id: ConversationId, peer: AccountId, times: &mut Measurement) -> Result<()> {
+    times.time_call("send_text and wait_for_acknowledgement", || {
+        client.wait_for_acknowledgement(&client.send_text(id, "Hello")?, TIMEOUT)
+    })?;
+    time_method!(times, client.send_signal(id, Content::from_text("typing"), TIMEOUT));
+    time_method!(times, client.verify_accounts(&[peer], TIMEOUT));
+    time_method!(times, client.compute_safety_number(peer, TIMEOUT));
+    time_method!(times, client.set_push_token(None, TIMEOUT));
+    time_method!(times, client.set_blocked(peer, false, TIMEOUT));
+    ensure!(time_method!(times, client.list_blocked_accounts(TIMEOUT)).is_empty(), "an account is blocked");
+
+    let directory = tempfile::tempdir()?;
+    let [path, copy_path] = ["file", "copy"].map(|name| directory.path().join(name));
+    std::fs::write(&path, FILE_CONTENT)?;
+    let message_id = times.time_call("send_file and wait_for_acknowledgement", || {
+        let receipt = client.send_file(id, &path, FileOptions::default())?;
+        client.wait_for_acknowledgement(&receipt, TIMEOUT).map(|()| receipt.operation_id)
+    })?;
+    time_method!(times, client.download_file(id, Identity { author: client.account_id(), id: message_id }, &copy_path, TIMEOUT));
+    ensure!(std::fs::read(copy_path)? == FILE_CONTENT, "the file differs");
+    Ok(())
+}
+
+/// Links a device in `directory`, and revokes it.
+fn time_device_calls(cluster: &LocalCluster, client: &Client, directory: &Path, times: &mut Measurement) -> Result<()> {
+    let code = times.time_call("request_link", || Client::request_link(directory, cluster.client_config(), TIMEOUT))?;
+    time_method!(times, client.approve_link(&code, TIMEOUT));
+    times.time_call("complete_link", || Client::complete_link(directory, TIMEOUT))?;
+    times.time_call("schedule_history_audit and sync", || {
+        client.schedule_history_audit().and_then(|()| client.sync(TIMEOUT))
+    })?;
+    // The call itself waits only 5 s for its cutoffs.
+    times.time_call("revoke_device", || client.revoke_device(code.device_id(), TIMEOUT).and_then(|()| client.sync(TIMEOUT)))?;
+    let devices = time_method!(times, client.list_devices());
+    ensure!(devices.iter().any(|it| it.id == code.device_id() && it.is_revoked), "the device is not revoked");
+    Ok(())
 }
 
 /// Runs each command as a process, and waits for its end.

@@ -39,6 +39,8 @@ pub enum Dimension {
     Contacts,
     /// Groups with one other account and one message each.
     Groups,
+    /// Groups with one message each, which are created offline and then uploaded.
+    Outbox,
     /// Edits of one message, and writes of one key.
     Revisions,
 }
@@ -103,6 +105,7 @@ impl<'a> Account<'a> {
                     }
                 }
             }
+            Dimension::Outbox => return self.measure_outbox(size).map(|()| self.times),
             Dimension::Revisions => return self.measure_revisions(size).map(|()| self.times),
         }
         (0..2).try_for_each(|_| self.open("device")?.sync(TIMEOUT).map(drop))?;
@@ -110,6 +113,21 @@ impl<'a> Account<'a> {
         self.measure_expiry(&correspondents)?;
         self.measure_recovery(&correspondents, size)?;
         calls::time_sdk_calls(self.cluster, &StoreOptions::new(self.directory.join("recovered")), self.times)
+    }
+
+    fn measure_outbox(&mut self, size: usize) -> Result<()> {
+        let (device, peer) = (self.open("device")?, self.open("peer")?);
+        for _ in 0..size {
+            self.times.time_call("create_group and send_text, offline", || {
+                device.send_text(device.create_group(&[peer.account_id()])?.conversation_id, "Hello")
+            })?;
+        }
+        self.times.time_call("upload of all groups", || device.wait_for_pending_operations(TIMEOUT))?;
+        device.disconnect();
+        self.times.time_call("download of all groups", || peer.sync(TIMEOUT))?;
+        let count = peer.list_conversations()?.iter().filter(|it| it.id.is_group() && it.unread_count == 1 && !it.has_gap).count();
+        ensure!(count == size, "{count} of {size} groups have arrived");
+        self.times.time_call("delete_account", || device.delete_account(TIMEOUT))
     }
 
     fn measure_revisions(&mut self, size: usize) -> Result<()> {
