@@ -279,6 +279,10 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         self.operations.get_mut().replace_content(handle, None)
     }
 
+    fn prune_content(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.operations.get_mut().retain_content(handle)
+    }
+
     fn get_record(&self, handle: OperationHandle) -> Result<Option<Record>, StoreError> {
         Ok(self.operations.borrow_mut().list_by_handle(&[handle])?.pop())
     }

@@ -33,6 +33,7 @@ mod safety_number;
 pub mod store;
 #[cfg(test)]
 mod test_sender;
+mod uptime;
 
 #[cfg(not(target_family = "wasm"))]
 pub use client::fetch_notification;

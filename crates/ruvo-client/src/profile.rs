@@ -104,6 +104,9 @@ pub struct Progress {
     /// Whether an own device may not know what this one has pruned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_report_pruning: bool,
+    /// While the table `retained_contents` may have rows: the version of the own device list at the first of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_list_version: Option<u32>,
     /// The own device that sent the last delivery receipt, and so sends the next one first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt_sender_index: Option<u32>,
@@ -154,6 +157,9 @@ pub struct Progress {
     /// The relay's time minus the device's, at the last connection.
     #[serde(default)]
     pub relay_clock_offset_ms: i64,
+    /// The relay's time minus the system's uptime, at the last connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_time_ms: Option<u64>,
     /// Whether the device has revoked itself, so that the relay will accept none of its operations.
     #[serde(default)]
     pub has_revoked_itself: bool,
@@ -287,6 +293,14 @@ impl From<&Cursor> for StoredCursor {
 impl Progress {
     pub fn estimate_relay_time_ms(&self, wall_time_ms: u64) -> u64 {
         wall_time_ms.saturating_add_signed(self.relay_clock_offset_ms)
+    }
+
+    pub fn find_last_relay_time_ms(&self) -> u64 {
+        match self.relay_time_ms {
+            // A store from before that field has only the times of its sync clock and its audit.
+            0 => self.sync_clock.max(self.audited_at.unwrap_or(0)),
+            time_ms => time_ms,
+        }
     }
 
     pub fn load(store: &Store) -> Result<Self> {

@@ -166,11 +166,15 @@ impl<'a> History<'a> {
 
     /// Erases the content of `record` for a delete or a pruning.
     fn erase_message_content(&mut self, record: &Record) -> Result<(), StoreError> {
+        self.report_erased_content(record);
+        self.store.erase_content(record.handle)
+    }
+
+    fn report_erased_content(&mut self, record: &Record) {
         self.changes.has_erased_content = true;
         if record.header.device() == self.local_device.address && !record.header.is_pending() {
             self.changes.erased_own_handles.push(record.handle);
         }
-        self.store.erase_content(record.handle)
     }
 
     fn load_subject(&self, subject: &Subject) -> Result<Vec<Record>, StoreError> {

@@ -114,6 +114,12 @@ pub trait HistoryStore {
     /// Removes a record's content, so that it cannot be recovered from the store's files.
     fn erase_content(&mut self, handle: OperationHandle) -> Result<(), StoreError>;
 
+    /// Removes a record's content. The store may keep a copy for [`History::restore_pruned_content`](crate::History::restore_pruned_content),
+    /// until [`Self::erase_content`].
+    fn prune_content(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.erase_content(handle)
+    }
+
     /// Returns one record.
     fn get_record(&self, handle: OperationHandle) -> Result<Option<Record>, StoreError>;
 

@@ -113,9 +113,12 @@ impl Invocation {
             DeviceCommand::Prune { conversation_id, older_than } => {
                 let client = self.open_client()?;
                 let pruned_count = prune_history(&client, conversation_id, older_than)?;
-                // Until the other devices know, each takes this one for a copy. The next online command tells them otherwise.
-                if pruned_count > 0 && !self.is_offline {
+                // Until the other devices know, each takes this one for a copy.
+                if client.has_pending_pruning()? && !self.is_offline {
                     _ = client.flush(self.compute_remaining_time().min(MAX_PRUNING_REPORT_WAIT));
+                }
+                if client.has_pending_pruning()? {
+                    print_notice("warning: the pruned messages are hidden, and stay in the files until the next online command");
                 }
                 json!({"pruned_count": pruned_count})
             }

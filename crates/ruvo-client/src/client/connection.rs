@@ -23,6 +23,7 @@ use super::runtime::{self, NetworkTask, Transport};
 use super::uploader::Uploader;
 use super::{Client, Deadline, Shared};
 use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
+use crate::uptime::read_uptime_ms;
 use crate::{Error, Event, Result, TimeoutCause};
 
 /// The session events of one step. The rest stay in the socket, so that a fast relay cannot postpone the step.
@@ -419,6 +420,7 @@ impl Worker {
         let Some(mut device) = shared.lock_session_device(self.session_number) else { return Ok(None) };
         let mut has_due_attachment_task = false;
         let now = Now::read_system_clocks();
+        input.uptime_ms = read_uptime_ms();
         let result = device.step(&mut self.session, input, now).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;

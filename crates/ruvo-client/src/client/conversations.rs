@@ -214,13 +214,23 @@ impl Client {
     ///
     /// Other devices keep the messages, and the digest does not change. Messages with an unacknowledged operation stay.
     ///
-    /// If the device's clock is more than a minute ahead of the relay's time at the last connection, `before_ms` is
-    /// reduced by that difference. A wrong clock thus erases nothing early, and a device that is offline prunes less.
+    /// If the account has other devices, the messages are hidden at once, and overwritten once the relay has the report for those:
+    /// call [`Self::flush`]. They return instead if one of those has revoked itself meanwhile, since it may have relied on this copy.
+    ///
+    /// If the device's clock is more than a minute ahead of the time that the relay is known to have reached, `before_ms` is
+    /// reduced by that difference. A wrong clock thus erases nothing early, and a device that has rebooted offline prunes less.
     pub fn prune_history(&self, conversation_id: impl Into<Option<ConversationId>>, before_ms: u64) -> Result<u64> {
-        let now = Now::read_system_clocks();
-        let mut pruning = self.shared.lock_device()?.start_pruning(conversation_id.into(), before_ms, now)?;
+        let conversation_id = conversation_id.into();
+        let mut pruning =
+            self.change_device(|device| device.start_pruning(conversation_id, before_ms, Now::read_system_clocks()))?;
         while !self.change_device(|device| device.continue_pruning(&mut pruning))? {}
         Ok(pruning.message_count)
+    }
+
+    /// Whether pruned messages stay in the files until the next connection.
+    #[doc(hidden)]
+    pub fn has_pending_pruning(&self) -> Result<bool> {
+        self.shared.lock_device().map(|device| device.has_pending_pruning())
     }
 
     fn submit_draft(&self, draft: Draft) -> Result<Receipt> {
@@ -228,9 +238,14 @@ impl Client {
     }
 
     fn submit_drafts(&self, drafts: Vec<Draft>) -> Result<Vec<Receipt>> {
-        self.change_device(|device| {
+        let receipts = self.change_device(|device| {
             self.retirement.lock().require_active()?;
             device.submit(drafts.clone(), Now::read_system_clocks().wall_time_ms)
-        })
+        })?;
+        if drafts.iter().any(|draft| matches!(draft, Draft::Change { change: Change::DeleteConversation, .. })) {
+            // The drafts are committed, so a failure must not make them look failed. The next call continues the erasure.
+            while self.change_device(|device| Ok(device.is_erasure_due())).unwrap_or(false) {}
+        }
+        Ok(receipts)
     }
 }

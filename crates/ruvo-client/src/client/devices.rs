@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use prost::Message;
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
@@ -29,15 +30,15 @@ use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
 const CONCURRENT_REQUEST_COUNT: usize = 1_024;
 /// How long a call that retires a key waits for its cutoffs. A correspondent's shard may be unavailable.
 const MAX_CUTOFF_WAIT: Duration = Duration::from_secs(5);
-/// How long a device that revokes itself waits for another to store its history. The relay applies an acknowledgement within 1 s.
-const MAX_HANDOVER_WAIT: Duration = Duration::from_secs(4);
+/// A device that revokes itself waits one part in this many of its timeout for another to store more of its history.
+const HANDOVER_TIMEOUT_DIVISOR: u32 = 4;
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What has become of the operations in an own device's mailbox that no other account was sent.
 enum MailboxState {
     Stored,
-    /// They may still expire.
-    Unread,
+    /// They may still expire. It has the body of the first.
+    Unread(Bytes),
     Lost,
 }
 
@@ -132,27 +133,38 @@ impl Client {
         self.shared.lock_device()?.awaits_history_of(device_id)
     }
 
-    /// Whether the account has other devices, and each of them lacks a part of this one's history. It gives a connected one
-    /// time to store what is in its mailbox.
+    /// Whether the account has other devices, and each of them lacks a part of this one's history. It waits for those that only
+    /// have to read their mailboxes, until none has read anything for a quarter of the remaining time.
     async fn has_only_copy(&self, deadline: &Deadline) -> Result<bool> {
-        let Some(mut device_indexes) = self.shared.lock_device()?.list_history_copies()? else { return Ok(false) };
-        let handover_deadline = deadline.shorten(MAX_HANDOVER_WAIT.min(deadline.compute_remaining_time() / 2));
+        let (mut unread_bodies, mut handover_deadline) = (Vec::new(), deadline.clone());
         loop {
-            for device_index in std::mem::take(&mut device_indexes) {
+            let Some(device_indexes) = self.shared.lock_device()?.list_history_copies()? else { return Ok(false) };
+            let old_unread_bodies = std::mem::take(&mut unread_bodies);
+            for device_index in device_indexes {
                 match self.check_mailbox(device_index, deadline).await? {
-                    MailboxState::Stored => return Ok(false),
-                    MailboxState::Unread => device_indexes.push(device_index),
-                    MailboxState::Lost => {}
+                    MailboxState::Stored if self.is_history_copy(device_index, deadline).await? => return Ok(false),
+                    MailboxState::Unread(first_body) => unread_bodies.push(first_body),
+                    MailboxState::Stored | MailboxState::Lost => {}
                 }
             }
-            if device_indexes.is_empty() || handover_deadline.has_passed() {
+            if unread_bodies != old_unread_bodies {
+                handover_deadline = deadline.shorten(deadline.compute_remaining_time() / HANDOVER_TIMEOUT_DIVISOR);
+            }
+            if unread_bodies.is_empty() || handover_deadline.has_passed() {
                 return Ok(true);
             }
             sleep(HANDOVER_POLL_INTERVAL).await;
         }
     }
 
+    /// Reads the mailbox again, in which the device `device_index` may have reported a pruning during the wait.
+    async fn is_history_copy(&self, device_index: DeviceIndex, deadline: &Deadline) -> Result<bool> {
+        self.wait_for_call(Call::Sync, deadline).await?;
+        Ok(self.shared.lock_device()?.list_history_copies()?.is_none_or(|indexes| indexes.contains(&device_index)))
+    }
+
     async fn check_mailbox(&self, device_index: DeviceIndex, deadline: &Deadline) -> Result<MailboxState> {
+        let is_own_history = |body: &Bytes| Body::decode(body.clone()).is_ok_and(|body| body.is_own_history);
         let mut request = PeekEnvelope { checked_device_index: device_index.0, ..PeekEnvelope::default() };
         loop {
             let page = match self.send_request(request::Kind::PeekEnvelope(request), deadline).await {
@@ -163,8 +175,8 @@ impl Client {
             };
             if page.has_lost_envelopes {
                 return Ok(MailboxState::Lost);
-            } else if page.envelopes.into_iter().any(|it| Body::decode(it.body).is_ok_and(|it| it.is_own_history)) {
-                return Ok(MailboxState::Unread);
+            } else if let Some(body) = page.envelopes.into_iter().map(|it| it.body).find(is_own_history) {
+                return Ok(MailboxState::Unread(body));
             } else if page.next_sequence <= request.sequence {
                 return Ok(MailboxState::Stored);
             }

@@ -44,6 +44,7 @@ pub use subscription::Subscription;
 use crate::device::Device;
 use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
+use crate::uptime::read_uptime_ms;
 use crate::{ConversationId, Error, Event, Receipt, Result, SyncProgress, TimeoutCause};
 
 /// How long [`Client::flush`] waits for the recipients' shards.
@@ -305,15 +306,18 @@ impl Client {
         Ok(handle)
     }
 
-    /// Runs `query`, and repeats it after turning the damage that it has met into gaps.
+    /// Runs `query`, and repeats it after turning the damage that it has met into gaps. It first erases the messages that are
+    /// due, or only some of them if the connection erases the rest.
     fn query_device<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
         let mut may_erase = true;
         loop {
             let mut device = self.shared.lock_device()?;
-            if device.read_wall_clock(Now::read_system_clocks().wall_time_ms) && std::mem::take(&mut may_erase) {
+            if device.read_clocks(Now::read_system_clocks(), read_uptime_ms()) && may_erase {
                 drop(device);
                 // The history must stay readable on a full disk.
-                if let Err(error) = self.change_device(|_| Ok(())) {
+                let result = self.change_device(|_| Ok(()));
+                may_erase = result.is_ok() && !self.is_connected();
+                if let Err(error) = result {
                     tracing::warn!(%error, "cannot erase expired messages; the next call retries");
                 }
                 continue;
@@ -373,8 +377,8 @@ impl Shared {
     ) -> Result<T> {
         let (result, events) = {
             let mut device = self.lock_device()?;
-            let is_erasure_due = device.read_wall_clock(Now::read_system_clocks().wall_time_ms);
-            let erasure = if is_erasure_due { device.erase_expired_messages() } else { Ok(()) };
+            let is_erasure_due = device.read_clocks(Now::read_system_clocks(), read_uptime_ms());
+            let erasure = if is_erasure_due { device.erase_due_messages() } else { Ok(()) };
             let result = erasure.and_then(|()| change(&mut device)).or_else(|error| {
                 if error.is_corruption() && device.discard_damage(Some(&error))? {
                     change(&mut device)

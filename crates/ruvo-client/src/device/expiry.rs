@@ -1,49 +1,64 @@
 //! Erases messages when the history says that it is due. `docs/disappearing-messages.md` has the rules.
 //!
-//! Expiry follows the relay's clock. Without a connection, the device estimates that from its own, and checks the estimate at
+//! Expiry follows the relay's clock. Without a connection, the device bounds that with its own clocks, and checks the result at
 //! its next login.
 
+use std::collections::BTreeMap;
+
 use ruvo_history::StoreError;
+use ruvo_protocol::Now;
 
 use super::Device;
 use super::context::Context;
-use crate::Result;
+use crate::store::Durability;
 use crate::store::tables::expiries::Expiry;
+use crate::{Event, Result};
 
-/// A smaller change of the offset between the clocks is not worth a write.
-const MAX_OFFSET_ERROR_MS: u64 = 250;
-/// A message that the device's clock has erased more than this before its expiry is fetched again.
+/// A message that the device's clocks have hidden or erased more than this before its expiry is shown or fetched again.
 const MAX_EARLINESS_MS: u64 = 10_000;
+/// The messages that one change erases, which bounds how long other callers wait for the device.
+const MAX_ERASURE_COUNT: usize = 1_024;
 
 impl Device {
-    /// Estimates the relay's time for the next call. Returns whether that call must follow [`Self::erase_expired_messages`].
-    pub fn read_wall_clock(&mut self, wall_time_ms: u64) -> bool {
+    /// Estimates the relay's time for the next call. Returns whether that call must follow [`Self::erase_due_messages`].
+    pub fn read_clocks(&mut self, now: Now, uptime_ms: Option<u64>) -> bool {
         let Context { expiry_clock, progress, store, .. } = &mut self.context;
-        (expiry_clock.now_ms, expiry_clock.is_confirmed) = (progress.estimate_relay_time_ms(wall_time_ms), false);
+        expiry_clock.estimate_time(progress, now, uptime_ms);
         if expiry_clock.next_expiry_ms == 0 {
             expiry_clock.next_expiry_ms = store.expiries().find_next_time_ms().map_or(0, |it| it.unwrap_or(u64::MAX));
         }
-        expiry_clock.has_expired(expiry_clock.next_expiry_ms)
+        self.is_erasure_due()
     }
 
-    /// The end of every transaction does that.
-    pub fn erase_expired_messages(&mut self) -> Result<()> {
-        self.run_transaction(|_| Ok(()))
+    pub fn is_erasure_due(&self) -> bool {
+        self.context.expiry_clock.is_erasure_due()
+    }
+
+    /// Erases the next [`MAX_ERASURE_COUNT`], as the end of every transaction does. The files are overwritten after the last.
+    pub fn erase_due_messages(&mut self) -> Result<()> {
+        self.commit_separately(Durability::Deferred, |_| Ok(()))?;
+        if self.is_erasure_due() { Ok(()) } else { self.run_transaction(|_| Ok(())) }
     }
 
     /// Takes the clocks of a step. `relay_time_ms` is `None` without a login.
-    pub(super) fn read_step_clocks(&mut self, wall_time_ms: u64, relay_time_ms: Option<u64>) -> Result<()> {
+    pub(super) fn read_step_clocks(&mut self, now: Now, uptime_ms: Option<u64>, relay_time_ms: Option<u64>) -> Result<()> {
         let Some(now_ms) = relay_time_ms else {
-            self.read_wall_clock(wall_time_ms);
+            self.read_clocks(now, uptime_ms);
             return Ok(());
         };
-        let Context { expiry_clock, progress, store, history, .. } = &mut self.context;
-        (expiry_clock.now_ms, expiry_clock.is_confirmed) = (now_ms, true);
-        if progress.estimate_relay_time_ms(wall_time_ms).abs_diff(now_ms) > MAX_OFFSET_ERROR_MS {
-            progress.relay_clock_offset_ms = now_ms.wrapping_sub(wall_time_ms) as i64;
+        let Context { expiry_clock, progress, store, history, events, .. } = &mut self.context;
+        if expiry_clock.now_ms > now_ms + MAX_EARLINESS_MS {
+            let mut hidden_messages = BTreeMap::<_, Vec<_>>::new();
+            for (_, id, message) in store.expiries().list(now_ms..=expiry_clock.now_ms)? {
+                hidden_messages.entry(id).or_default().push(message);
+            }
+            for (conversation_id, messages) in hidden_messages {
+                events.extend([Event::MessagesChanged { conversation_id, messages }, Event::ConversationChanged(conversation_id)]);
+            }
         }
+        expiry_clock.confirm_time(progress, now_ms, now, uptime_ms);
         if !std::mem::replace(&mut expiry_clock.are_erasures_confirmed, true) && store.expiries().has_erased_rows()? {
-            let mut early_erasures = store.expiries().take(true, None)?;
+            let mut early_erasures = store.expiries().take_erased()?;
             early_erasures.retain(|&(expires_at_ms, ..)| expires_at_ms > now_ms + MAX_EARLINESS_MS);
             history.run(store, |history| {
                 early_erasures.iter().try_for_each(|&(_, id, message)| history.await_erased_message(id, message))
@@ -52,20 +67,22 @@ impl Device {
         Ok(())
     }
 
-    /// Schedules the erasures that the history has reported, and performs all that are due.
+    /// Schedules the erasures that the history has reported, and performs up to [`MAX_ERASURE_COUNT`] that are due.
     pub(super) fn run_erasures(&mut self) -> Result<()> {
-        let Context { expiry_clock: clock, store, history, .. } = &mut self.context;
-        let (mut due_erasures, later_erasures): (Vec<Expiry>, _) =
-            history.take_erasures().into_iter().partition(|&(time_ms, ..)| clock.has_expired(time_ms));
-        for expiry in later_erasures {
-            store.expiries().insert(expiry, false)?;
-            clock.next_expiry_ms = clock.next_expiry_ms.min(expiry.0);
-        }
-        if clock.has_expired(clock.next_expiry_ms) {
-            if store.expiries().find_next_time_ms()?.is_some_and(|time_ms| clock.has_expired(time_ms)) {
-                due_erasures.extend(store.expiries().take(false, Some(clock.now_ms))?);
+        let Context { expiry_clock: clock, store, history, has_more_work, .. } = &mut self.context;
+        let mut due_erasures = Vec::<Expiry>::new();
+        for expiry in history.take_erasures() {
+            if expiry.0 <= clock.earliest_ms && due_erasures.len() < MAX_ERASURE_COUNT {
+                due_erasures.push(expiry);
+            } else {
+                store.expiries().insert(expiry, false)?;
+                clock.next_expiry_ms = clock.next_expiry_ms.min(expiry.0);
             }
+        }
+        if clock.is_erasure_due() {
+            due_erasures.extend(store.expiries().take_due(clock.earliest_ms, MAX_ERASURE_COUNT - due_erasures.len())?);
             clock.next_expiry_ms = store.expiries().find_next_time_ms()?.unwrap_or(u64::MAX);
+            *has_more_work |= clock.is_erasure_due();
         }
         for &expiry in due_erasures.iter().filter(|&&(time_ms, ..)| time_ms > 0 && !clock.is_confirmed) {
             store.expiries().insert(expiry, true)?;
@@ -73,9 +90,8 @@ impl Device {
         }
         let outbox = store.outbox();
         let is_in_outbox = |handle| outbox.contains_operation(handle).map_err(StoreError::new);
-        history.run(store, |history| {
-            due_erasures.iter().try_for_each(|&(_, id, message)| history.erase_message(id, message, is_in_outbox))
-        })
+        let messages = due_erasures.into_iter().map(|(_, id, message)| (id, message));
+        history.run(store, |history| history.erase_messages(messages, is_in_outbox))
     }
 
     /// Finds the erasures and the mutes among the operations that an earlier version has stored.

@@ -49,6 +49,7 @@ mod recipient_lists;
 mod recovery_record;
 mod registration;
 mod requests;
+mod retained_contents;
 mod retired_keys;
 mod signals;
 mod step;
@@ -181,6 +182,10 @@ impl Device {
             last_step_at: None,
             failure: None,
         };
+        // The uptime of another machine says nothing about it.
+        if device.context.is_copied_store()? {
+            device.context.progress.boot_time_ms = None;
+        }
         // The history must stay readable on a full disk.
         if let Err(error) = device.discard_used_keys() {
             tracing::warn!(%error, "cannot discard used keys; the next session retries");

@@ -22,14 +22,15 @@ pub struct Pruning {
 }
 
 impl Device {
-    /// Plans to prune one conversation, or all. The caller has probably derived `before_ms` from the clock of `now`.
+    /// Plans to prune one conversation, or all, after [`Self::read_clocks`]. The caller has probably derived `before_ms` from the
+    /// clock of `now`.
     pub fn start_pruning(
         &mut self,
         conversation_id: Option<ConversationId>,
         before_ms: u64,
         now: Now,
     ) -> Result<Pruning> {
-        let lead_ms = now.wall_time_ms.saturating_sub(self.find_earliest_relay_time_ms(now));
+        let lead_ms = now.wall_time_ms.saturating_sub(self.context.expiry_clock.earliest_ms);
         let before_ms = if lead_ms > MAX_CLOCK_LEAD_MS { before_ms.saturating_sub(lead_ms) } else { before_ms };
         let conversation_ids = match conversation_id {
             Some(id) => vec![id],
@@ -42,7 +43,8 @@ impl Device {
     /// blocks, so one pass for all of them writes each block once.
     pub fn continue_pruning(&mut self, pruning: &mut Pruning) -> Result<bool> {
         self.commit_separately(Durability::Deferred, |device| {
-            (0..MAX_PAGE_COUNT).try_for_each(|_| device.prune_page(pruning))
+            (0..MAX_PAGE_COUNT).try_for_each(|_| device.prune_page(pruning))?;
+            device.context.retain_pruned_contents()
         })?;
         if pruning.conversation_ids.is_empty() {
             self.run_transaction(|_| Ok(()))?;
@@ -50,17 +52,8 @@ impl Device {
         Ok(pruning.conversation_ids.is_empty())
     }
 
-    /// Returns a time that the relay's clock has reached, whatever the device's clock says.
-    fn find_earliest_relay_time_ms(&self, now: Now) -> u64 {
-        let elapsed = self.last_step_at.map(|step| now.instant.saturating_duration_since(step.instant));
-        match self.context.relay_time_ms {
-            // A store from before `Progress::relay_time_ms` has only the times of its sync clock and its audit.
-            0 if self.context.progress.relay_time_ms == 0 => {
-                self.context.progress.sync_clock.max(self.context.progress.audited_at.unwrap_or(0))
-            }
-            0 => self.context.progress.relay_time_ms,
-            time_ms => time_ms + elapsed.unwrap_or_default().as_millis() as u64,
-        }
+    pub fn has_pending_pruning(&self) -> bool {
+        self.context.progress.retention_list_version.is_some()
     }
 
     fn prune_page(&mut self, pruning: &mut Pruning) -> Result<()> {

@@ -11,11 +11,10 @@ use web_time::{Duration, Instant};
 use super::context::Counters;
 use super::login::SessionEnd;
 use super::requests::Lookups;
-use super::sync::upload_pruning_report;
 use super::uplink::Uplink;
 use super::{DecryptedBatch, Device, outbox};
 use crate::store::Durability;
-use crate::{Event, Result};
+use crate::{Error, Event, Result};
 
 /// A shorter suspension of the system does not end the session.
 const MIN_SUSPENSION_MS: u128 = 10_000;
@@ -32,6 +31,8 @@ pub struct StepInput {
     pub defers_own_answers: bool,
     /// Whether the app stays connected and waits for no sync, so that delivery receipts may wait for further messages.
     pub delays_receipts: bool,
+    /// The system's uptime, if it has one, read no earlier than the step's clocks.
+    pub uptime_ms: Option<u64>,
 }
 
 /// What a step requires of its transaction and its session.
@@ -64,7 +65,7 @@ impl Device {
         let durability = if self.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
         let StepOutcome { durability, end } = match self.extend_transaction(durability, |device| {
             let relay_time_ms = session.estimate_relay_time_ms(now).filter(|_| session.is_established());
-            device.read_step_clocks(clocks.wall_time_ms, relay_time_ms)?;
+            device.read_step_clocks(clocks, input.uptime_ms, relay_time_ms)?;
             device.run_step(session, input, now)
         }) {
             Err(error) if error.is_corruption() && self.discard_damage(Some(&error))? => return Ok(false),
@@ -238,7 +239,7 @@ impl Device {
                 )?;
             }
         }
-        upload_pruning_report(context, &mut uplink)?;
+        self.has_erasures |= self.sync.upload_pruning_report(context, &mut uplink)?;
         Ok(uplink.finish())
     }
 
@@ -272,6 +273,9 @@ impl Device {
             SessionEvent::Stopped(reason) => {
                 outcome.require(self.confirm_sends(session)?);
                 outcome.end = Some(self.handle_stop(session, reason)?.map_or(SessionEnd::Restart, SessionEnd::Failure));
+                if let Some(SessionEnd::Failure(Error::DeviceRevoked | Error::AccountDeleted)) = outcome.end {
+                    self.has_erasures |= self.context.release_retained_contents()?;
+                }
             }
             SessionEvent::Envelopes { envelopes, cursor, .. } => {
                 self.inbox.queue_envelopes(&mut self.context, envelopes, &cursor)?

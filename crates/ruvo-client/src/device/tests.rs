@@ -4,6 +4,7 @@ mod aborted_transactions;
 mod admission;
 mod deleted_members;
 mod delivery_events;
+mod expiry;
 mod receiving;
 mod restored_copies;
 mod sealing;

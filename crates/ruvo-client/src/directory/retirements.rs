@@ -89,6 +89,11 @@ impl Retirements {
         self.entries.iter().find(|entry| entry.revoked_index == index).map_or(u32::MAX, |entry| entry.version)
     }
 
+    /// Whether a device has revoked itself in an entry after `version`.
+    pub fn has_own_revocation_after(&self, version: u32) -> bool {
+        self.entries.iter().any(|it| it.version > version && it.revoked_index.0 > 0 && it.revoked_index == it.signer_index)
+    }
+
     /// Returns the active devices that have promised cutoffs in an entry from `min_version` on, each with that entry's version.
     pub fn list_promises(&self, min_version: u32) -> BTreeSet<(DeviceIndex, u32)> {
         let entries = self.entries.iter().filter(|entry| entry.promises_cutoffs && entry.version >= min_version);

@@ -176,12 +176,25 @@ impl<'a> Operations<'a> {
         }
     }
 
-    /// Erases the record's content, if any, and stores `content` instead.
+    /// Erases the record's content or retained content, if any, and stores `content` instead.
     pub fn replace_content(&mut self, handle: OperationHandle, content: Option<&Bytes>) -> Result<(), StoreError> {
-        if let Some(location) = self.find_content(handle)? {
-            self.store.erase_content(location).map_err(StoreError::new)?;
+        match self.find_content(handle)? {
+            Some(location) => self.store.erase_content(location),
+            None => self.store.retained_contents().erase(handle),
         }
+        .map_err(StoreError::new)?;
         let location = content.map(|content| self.append_content(content)).transpose()?;
+        self.put_content_location(handle, location)
+    }
+
+    /// Moves the record's content, if any, to `retained_contents`.
+    pub fn retain_content(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        let Some(location) = self.find_content(handle)? else { return Ok(()) };
+        self.store.retained_contents().insert(handle, location).map_err(StoreError::new)?;
+        self.put_content_location(handle, None)
+    }
+
+    fn put_content_location(&self, handle: OperationHandle, location: Option<Location>) -> Result<(), StoreError> {
         let sql = "UPDATE history_operations SET content_location = ? WHERE handle = ?";
         self.database.execute(sql, (location.map(|location| location.0), handle.0))
     }

@@ -13,8 +13,9 @@ type Step = fn(&Store) -> Result<()>;
 
 /// The steps in order, each with the format to which it belongs.
 const STEPS: &[(u32, Step)] = &[
-    // It is first, because the step of the history runs the current merge engine.
+    // These are first, because the step of the history runs the current merge engine.
     (9, |store| Ok(store.connection.execute_batch(CREATE_CHECKPOINTS)?)),
+    (10, super::tables::retained_contents::create_table),
     (6, super::tables::device_lists::create_abandoned_lists),
     (6, super::tables::outbox::migrate),
     (6, crate::history_store::migrate),
@@ -23,6 +24,7 @@ const STEPS: &[(u32, Step)] = &[
     (8, |store| Ok(store.connection.execute_batch(include_str!("format_8.sql"))?)),
     (9, |store| Ok(store.connection.execute_batch(include_str!("format_9.sql"))?)),
     (9, super::tables::device_lists::move_entries_to_rows),
+    (10, |store| Ok(store.connection.execute_batch(include_str!("format_10.sql"))?)),
 ];
 
 impl Store {

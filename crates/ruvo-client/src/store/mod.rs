@@ -50,7 +50,7 @@ use transaction::LogState;
 use crate::{Error, Result};
 
 /// The format of the tables, in SQLite's `user_version`. 0 is an empty database.
-const FORMAT_VERSION: u32 = 9;
+const FORMAT_VERSION: u32 = 10;
 const DATABASE_FILE_NAME: &str = "device.sqlite";
 const HEADER_FILE_NAME: &str = "headers";
 const CONTENT_FILE_NAME: &str = "contents";

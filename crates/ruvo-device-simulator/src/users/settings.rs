@@ -171,12 +171,13 @@ impl SettingChanges {
             Activity::Close => self.devices.close_device(device),
             Activity::Crash => self.devices.crash_device(device),
             Activity::Wait => world::run_for(Duration::from_secs(self.random.random_range(1..20))),
-            // The first device of each account keeps what a wrong clock erases on the second.
             Activity::SetClock => {
                 let offset_ms = [-100, 0, 100].choose(&mut self.random).expect("the array is not empty") * 86_400_000;
-                self.devices.close_device(device | 2);
-                world::access(|world| world.processes[device | 2].clock_offset_ms = offset_ms);
-                self.has_unchecked_clock[device | 2] = true;
+                for device in (0..DEVICE_COUNT).filter(|&other| other == device || self.random.random()) {
+                    self.devices.close_device(device);
+                    world::access(|world| world.processes[device].clock_offset_ms = offset_ms);
+                    self.has_unchecked_clock[device] = true;
+                }
             }
             Activity::BackUp => {
                 self.devices.call(device, |client| {

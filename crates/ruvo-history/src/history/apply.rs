@@ -179,7 +179,7 @@ impl History<'_> {
     }
 
     /// Like [`Self::update_subject`], given the current records of `checkpoint`, or with `None` all.
-    fn resolve_records<'a>(
+    pub(super) fn resolve_records<'a>(
         &mut self,
         subject: &Subject,
         checkpoint: Option<Checkpoint>,
@@ -260,7 +260,7 @@ impl History<'_> {
 
     /// Stores the new resolution of a record, and returns whether that changes what its subject shows.
     fn save_changed_record(&mut self, old: &Record, new: &Record, is_deleted: bool) -> Result<bool, StoreError> {
-        if is_deleted && old.has_content {
+        if is_deleted && (old.has_content || old.resolution.is_pruned) {
             self.erase_message_content(old)?;
         }
         if new.resolution == old.resolution {

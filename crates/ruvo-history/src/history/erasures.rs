@@ -12,25 +12,30 @@ use crate::{
 };
 
 impl History<'_> {
-    /// Erases and hides a message. It spares each operation for which `is_in_outbox` holds, which may yet need its content.
-    pub fn erase_message(
+    /// Erases and hides `messages`. It spares each operation for which `is_in_outbox` holds, which may yet need its content.
+    pub fn erase_messages(
         &mut self,
-        id: ConversationId,
-        identity: Identity,
+        messages: impl IntoIterator<Item = (ConversationId, Identity)>,
         is_in_outbox: impl Fn(OperationHandle) -> Result<bool, StoreError>,
     ) -> Result<(), HistoryError> {
-        let subject = Subject::from_message(id, identity);
-        for record in self.load_subject(&subject)?.into_iter().filter(is_erasable) {
-            if !self.has_unacknowledged_record(std::slice::from_ref(&record), &is_in_outbox)? {
-                self.edit_conversation(id)?.has_erased_messages = true;
-                if record.has_content {
-                    self.erase_message_content(&record)?;
-                }
-                self.store.put_resolution(record.handle, Resolution { is_pruned: true, ..record.resolution })?;
-            }
-        }
         let erasure_count = self.changes.erasures.len();
-        self.resolve_subject(&subject)?;
+        for (id, identity) in messages {
+            let subject = Subject::from_message(id, identity);
+            let mut records = self.load_subject(&subject)?;
+            for record in &mut records {
+                if record.resolution.is_pruned {
+                    self.erase_message_content(record)?;
+                } else if is_erasable(record) && !self.has_unacknowledged_record(std::slice::from_ref(record), &is_in_outbox)? {
+                    self.edit_conversation(id)?.has_erased_messages = true;
+                    if record.has_content {
+                        self.erase_message_content(record)?;
+                    }
+                    (record.has_content, record.resolution.is_pruned) = (false, true);
+                    self.store.put_resolution(record.handle, record.resolution)?;
+                }
+            }
+            self.resolve_records(&subject, None, records, [])?;
+        }
         // The acknowledgement of a spared operation reports the message again.
         self.changes.erasures.truncate(erasure_count);
         Ok(self.flush()?)

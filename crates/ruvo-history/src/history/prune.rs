@@ -5,12 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use super::History;
 use super::state::decode_state;
 use crate::merge::Subject;
 use crate::{
     Action, ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution, Status,
-    StoreError, wire,
+    StoreError, Content, wire,
 };
 
 /// The messages that one call examines.
@@ -64,6 +66,16 @@ impl History<'_> {
         Ok(PrunedPage { message_count, next_position })
     }
 
+    /// Undoes the pruning of the operation `handle`, given the `content` that the store has kept. It ignores a damaged one.
+    pub fn restore_pruned_content(&mut self, handle: OperationHandle, content: &Bytes) -> Result<(), HistoryError> {
+        let is_intact = |record: &Record| record.header.payload.content_hash == Some(Content::compute_hash(content));
+        let Some(record) = self.store.get_record(handle)?.filter(is_intact) else { return Ok(()) };
+        self.store.put_content(handle, content)?;
+        self.store.put_resolution(handle, Resolution { is_pruned: false, ..record.resolution })?;
+        self.resolve_subject(&Subject::from_payload(&record.header.payload))?;
+        Ok(self.flush()?)
+    }
+
     /// Returns each conversation of which this device has pruned a message, with the timestamp of the last such message.
     pub fn list_pruned_conversations(&self) -> Result<BTreeMap<ConversationId, u64>, HistoryError> {
         let mut timestamps = BTreeMap::new();
@@ -96,7 +108,7 @@ impl History<'_> {
         let pruned_positions = records.iter().filter(|it| it.resolution.is_pruned).map(|it| it.header.position());
         let last_position = pruned_positions.max();
         let mut revisions = records.iter().filter(|it| it.has_content && Some(it.header.position()) < last_position);
-        revisions.try_for_each(|record| self.prune_record(record))
+        revisions.try_for_each(|record| self.prune_record(record).and_then(|()| self.store.erase_content(record.handle)))
     }
 
     /// Erases the old contents that are buffered or voided. It also stops waiting for those that other devices have
@@ -156,7 +168,8 @@ impl History<'_> {
         state.last_pruned_timestamp = state.find_pruned_timestamp().unwrap_or(0).max(timestamp);
         state.has_pruned = true;
         if record.has_content {
-            self.erase_message_content(record)?;
+            self.report_erased_content(record);
+            self.store.prune_content(record.handle)?;
         }
         self.store.put_resolution(record.handle, Resolution { is_pruned: true, ..record.resolution })
     }

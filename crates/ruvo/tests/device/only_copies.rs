@@ -1,11 +1,17 @@
 //! No revocation discards the only copy of acknowledged history, unless it is forced.
 
+use std::time::Duration;
+
 use ruvo_client::{ConversationId, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::removals::stores_text;
 use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
+
+/// A refusal can take a quarter of the call's timeout.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(12);
 
 fn create_account_with_note(cluster: &TestCluster) -> (SdkDevice, ConversationId) {
     let device = SdkDevice::create_account(cluster);
@@ -16,7 +22,11 @@ fn create_account_with_note(cluster: &TestCluster) -> (SdkDevice, ConversationId
 
 #[track_caller]
 fn assert_revocation_is_refused(revoker: &SdkDevice, device: &SdkDevice) {
-    let result = revoker.revoke_device(device.device_id(), TIMEOUT);
+    let mut result = Ok(());
+    wait_until("the answer", || {
+        result = revoker.revoke_device(device.device_id(), REFUSAL_TIMEOUT);
+        !matches!(result, Err(Error::Timeout { .. }))
+    });
     assert!(matches!(result, Err(Error::OnlyCopy { device_id }) if device_id == device.device_id()), "{result:?}");
     revoker.disconnect();
 }
@@ -80,6 +90,45 @@ fn device_that_has_pruned_is_no_copy_until_the_other_has_pruned_too() {
             laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
         }
     }
+}
+
+#[test]
+fn pruning_is_undone_if_a_device_has_revoked_itself_before_it_could_know() {
+    let cluster = TestCluster::start();
+    let (phone, notes_id) = create_account_with_note(&cluster);
+    let laptop = phone.link_device(&cluster);
+    let [edited_id, deleted_id] = ["draft", "deleted note"].map(|text| phone.send_text(notes_id, text).unwrap().operation_id);
+    phone.upload(phone.edit_text(notes_id, edited_id, "edited"));
+    run_sync_rounds(&[&laptop, &phone]);
+    laptop.disconnect();
+    assert_eq!(laptop.prune_history(None, u64::MAX).unwrap(), 3);
+    assert_eq!(laptop.read_texts(notes_id), [] as [&str; 0]);
+    phone.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+
+    laptop.flush(TIMEOUT).unwrap();
+    assert_eq!(laptop.read_texts(notes_id), ["note", "edited", "deleted note"]);
+    laptop.delete_message(notes_id, deleted_id).unwrap();
+    assert!(!stores_text(&laptop, "deleted note"));
+    assert_eq!(laptop.prune_history(None, u64::MAX).unwrap(), 2);
+    assert!(!stores_text(&laptop, "edited"));
+}
+
+#[test]
+fn pruned_text_stays_until_it_is_reported_or_its_conversation_is_deleted() {
+    let cluster = TestCluster::start();
+    let (phone, notes_id) = create_account_with_note(&cluster);
+    let (laptop, group_id) = (phone.link_device(&cluster), phone.upload(phone.create_group(&[])).conversation_id);
+    phone.send(notes_id, "first secret");
+    phone.send(group_id, "second secret");
+    run_sync_rounds(&[&laptop, &phone]);
+    laptop.disconnect();
+    laptop.prune_history(None, u64::MAX).unwrap();
+    laptop.delete_conversation(group_id).unwrap();
+    assert!(stores_text(&laptop, "first secret") && !stores_text(&laptop, "second secret"));
+
+    laptop.flush(TIMEOUT).unwrap();
+    assert!(!stores_text(&laptop, "first secret"));
+    assert_revocation_is_refused(&phone, &phone);
 }
 
 #[test]

@@ -75,6 +75,7 @@ fn pruning_frees_disk_space_and_keeps_the_digest_through_an_audit_and_a_link() {
     let count_blocks = || std::fs::metadata(phone.directory.join("contents")).unwrap().blocks();
     let old_block_count = count_blocks();
     assert_eq!(phone.prune_history(conversation_id, u64::MAX).unwrap(), 3_000);
+    phone.flush(TIMEOUT).unwrap();
     assert!(count_blocks() < old_block_count / 20, "{} of {old_block_count} blocks remain", count_blocks());
 
     friend.send(conversation_id, "new");

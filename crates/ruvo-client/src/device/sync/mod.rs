@@ -61,7 +61,7 @@ pub(super) use erased_writes::{build_erasure_batches, store_erased_writes};
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 pub(super) use logged_groups::{build_branch_batches, store_supplied_branch, verify_state_keys};
-pub(super) use pruning_reports::{store_pruning_report, upload_pruning_report};
+pub(super) use pruning_reports::store_pruning_report;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, describe_replaced_copy};
@@ -100,6 +100,7 @@ pub struct HistorySync {
     send_counts: send_counts::SendCounts,
     cutoffs: cutoffs::CutoffState,
     unconfirmed_gaps: unconfirmed::OpenedGaps,
+    pruning_report: pruning_reports::ReportState,
 }
 
 /// Whether a sync message can be sent to a device.

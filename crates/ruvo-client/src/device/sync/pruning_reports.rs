@@ -6,6 +6,7 @@ use prost::Message;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{DeviceAddress, DeviceIndex};
 
+use super::HistorySync;
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::uplink::{MAX_HEADER_MESSAGE_BYTES, Uplink};
@@ -17,14 +18,41 @@ const STATE_NAME: &str = "pruning_reports";
 /// An entry of a report takes 29 bytes.
 const MAX_REPORTED_COUNT: usize = MAX_HEADER_MESSAGE_BYTES / 32;
 
-/// Sends the account's other devices a report if one is due.
-pub fn upload_pruning_report(context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
-    if !context.progress.must_report_pruning || !uplink.has_sync_capacity() {
-        return Ok(());
+/// How far the current session has come with the last report.
+#[derive(Default, PartialEq)]
+pub enum ReportState {
+    #[default]
+    Unsent,
+    /// In the send with this sequence.
+    Sent(u64),
+    /// It is in the other devices' mailboxes, and the own device list is being fetched.
+    Complete,
+}
+
+impl HistorySync {
+    /// Sends the account's other devices a report if one is due. Returns whether it has released the retained contents.
+    pub(in crate::device) fn upload_pruning_report(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<bool> {
+        let (account_id, has_retained_contents) = (context.account_id(), context.progress.retention_list_version.is_some());
+        if context.progress.must_report_pruning || (has_retained_contents && self.pruning_report == ReportState::Unsent) {
+            let devices = if uplink.has_sync_capacity() { uplink.prepare_account(context, account_id)? } else { None };
+            let Some(devices) = devices else { return Ok(false) };
+            send_pruning_report(context, uplink, &devices)?;
+            (context.progress.must_report_pruning, self.pruning_report) = (false, ReportState::Sent(uplink.last_sequence()));
+        }
+        if !has_retained_contents {
+            return Ok(false);
+        }
+        if matches!(self.pruning_report, ReportState::Sent(sequence) if uplink.is_send_complete(sequence)) {
+            self.pruning_report = ReportState::Complete;
+            context.directory.refresh_deletion(&context.store, account_id)?;
+        }
+        if self.pruning_report != ReportState::Complete || context.directory.resolve_deletion(&context.store, account_id)?.is_none() {
+            return Ok(false);
+        }
+        uplink.require_durability();
+        context.restore_abandoned_contents()?;
+        context.release_retained_contents()
     }
-    let Some(devices) = uplink.prepare_account(context, context.account_id())? else { return Ok(()) };
-    context.progress.must_report_pruning = false;
-    send_pruning_report(context, uplink, &devices)
 }
 
 /// Sends the own `devices` a report, unless this device has pruned nothing.

@@ -16,6 +16,7 @@ pub mod key_cutoffs;
 pub mod outbox;
 pub mod receipts;
 pub mod recipient_lists;
+pub mod retained_contents;
 pub mod sends;
 pub mod sync_peers;
 pub mod sync_transfers;

@@ -1,0 +1,4 @@
+-- What format 10 adds to format 9, besides the table retained_contents.
+
+CREATE INDEX outbox_by_conversation ON outbox (conversation_id, is_automatic);
+CREATE INDEX appended_intents ON outbox (position) WHERE log_version NOT NULL;
