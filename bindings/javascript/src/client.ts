@@ -387,7 +387,10 @@ export class Client {
     return this.#caller.call("getState", conversationId, scope, key);
   }
 
-  /** Erases from this device the messages sent before `before`, in one conversation or with null in all. Returns their number. */
+  /**
+   * Erases from this device the messages sent before `before`, in one conversation or with null in all. Returns their number.
+   * If the account has other devices, call `flush` afterwards, which overwrites the messages in the files.
+   */
   pruneHistory(conversationId: ConversationId | null, before: Date): Promise<number> {
     return this.#caller.call("pruneHistory", conversationId, before);
   }

@@ -159,6 +159,7 @@ impl Client {
 
     /// Erases from this device the messages that were sent before `before`, and returns their number. Other devices
     /// keep them. Without `conversation_id` it prunes all conversations, which is much faster than one call for each.
+    /// If the account has other devices, call `flush` afterwards, which overwrites the messages in the files.
     /// It runs on another thread, since a long history takes seconds.
     pub async fn prune_history(&self, conversation_id: Option<ConversationId>, before: SystemTime) -> Result<u64> {
         let before_ms = before.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
