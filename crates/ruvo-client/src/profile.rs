@@ -114,6 +114,9 @@ pub struct Progress {
     #[serde(default)]
     pub group_search_started_at: u64,
     pub own_gap: OwnGap,
+    /// Set while so many gaps are open that their review is postponed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap_review: Option<GapReview>,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,
@@ -180,6 +183,19 @@ pub struct IncompleteRecovery {
     pub closed_at: u64,
     /// Whether the lost store may be another copy of this device.
     pub is_restored: bool,
+}
+
+/// The last review of all gaps.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct GapReview {
+    /// The relay's time of the next one.
+    pub due_at_ms: u64,
+    /// The gaps that it has left open.
+    pub gap_count: u64,
+    /// The version of the retiring entry of the own device list for which key cutoffs were signed after it.
+    pub cutoff_version: Option<u32>,
+    /// Whether a new session must repeat it.
+    pub is_unfinished: bool,
 }
 
 /// One unbroken history of the store, as the relay knows it.

@@ -345,6 +345,7 @@ impl Device {
         }
         self.outbox.record_changes(&mut self.context, &changes);
         self.sync.open_unconfirmed_gaps(&mut self.context)?;
+        self.sync.record_unfinished_review(&mut self.context);
         self.context.report_verification_change()?;
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();

@@ -271,8 +271,7 @@ impl Device {
         match self.context.history.run(&self.context.store, |history| history.get_conversation(conversation_id)) {
             Err(Error::History(error))
                 if matches!(*error, HistoryError::UnknownConversation { .. })
-                    // The own gap hides any conversation, and saves loading the others.
-&& (GapView::load_for(&mut self.context, [], None)?.may_hide_conversation(conversation_id) || GapView::load(&self.context)?.may_hide_conversation(conversation_id)) =>
+                    && GapView::may_hide_conversation(&mut self.context, conversation_id)? =>
             {
                 Ok(None)
             }

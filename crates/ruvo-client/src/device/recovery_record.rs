@@ -113,7 +113,7 @@ impl RecordUpdate {
         if !context.progress.is_recovery_record_stale {
             context.unrecorded_ids = Some(BTreeSet::new());
         }
-        sync.schedule_review();
+        sync.schedule_minor_review(None);
     }
 }
 

@@ -28,7 +28,7 @@ impl Device {
             if context.directory.complete_request(&context.store, request, &page, verified_list)? {
                 uplink.forget_unreachable_devices(request.account_id);
             }
-            self.sync.schedule_review();
+            self.sync.schedule_minor_review(Some(request.account_id));
             self.inbox.schedule_verification();
         }
         uplink.handle_claims(context, &claims)

@@ -97,7 +97,7 @@ impl Device {
         if self.context.has_more_work {
             return Some(now);
         }
-        let review_at = self.sync.next_review_at().filter(|review_at| *review_at > now);
+        let review_at = self.sync.poll_timeout(&self.context, now);
         let refresh_timeout_ms = self.context.directory.compute_refresh_timeout(self.context.relay_time_ms);
         let refresh_at = refresh_timeout_ms.map(|timeout_ms| now + Duration::from_millis(timeout_ms));
         let overdue_at = self.overdue_work.poll_timeout();

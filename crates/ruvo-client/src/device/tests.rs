@@ -5,6 +5,7 @@ mod admission;
 mod deleted_members;
 mod delivery_events;
 mod expiry;
+mod growth;
 mod receiving;
 mod restored_copies;
 mod sealing;

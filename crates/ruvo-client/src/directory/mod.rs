@@ -170,6 +170,11 @@ impl Directory {
         Ok(DeviceAddress { account_id, device_index: DeviceIndex(self.load_list(store, account_id)?.version() + 1) })
     }
 
+    /// Whether any list is being fetched.
+    pub fn has_requests(&self) -> bool {
+        !self.required_versions.is_empty()
+    }
+
     /// Returns the next request to send. [`Self::complete_request`] must follow.
     pub fn poll_request(&mut self, store: &Store) -> Result<Option<ListRequest>> {
         let Some(account_id) = self.unrequested_accounts.pop_first() else { return Ok(None) };

@@ -2,3 +2,4 @@
 
 CREATE INDEX outbox_by_conversation ON outbox (conversation_id, is_automatic);
 CREATE INDEX appended_intents ON outbox (position) WHERE log_version NOT NULL;
+CREATE INDEX inbound_megolm_sessions_by_use ON inbound_megolm_sessions (used_at_ms);

@@ -214,7 +214,7 @@ impl History<'_> {
 
     pub(super) fn load_imported_membership(&mut self, id: ConversationId) -> Result<Arc<Membership>, StoreError> {
         let cache_key = self.build_import_cache_key(id)?;
-        let membership = match self.membership_cache.find(&cache_key) {
+        let membership = match self.membership_cache.find(id, &cache_key) {
             Some(membership) => membership,
             None => {
                 let graph = build_membership(&self.load_subject(&Subject::Members(id))?, self.local_account_id());

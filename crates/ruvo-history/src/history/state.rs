@@ -142,7 +142,7 @@ impl History<'_> {
         let membership_hash = log_hash.unwrap_or_else(|| conversation.state.membership_hash.clone());
         let membership = if membership_hash.is_empty() {
             Arc::new(if has_log { Membership::from_log(Default::default()) } else { Membership::default() })
-        } else if let Some(membership) = self.membership_cache.find(&membership_hash) {
+        } else if let Some(membership) = self.membership_cache.find(id, &membership_hash) {
             membership
         } else {
             let membership = if has_log {

@@ -192,17 +192,17 @@ impl GapView {
     }
 
     /// Whether all operations of a conversation that the device does not know may be in a gap.
-    pub fn may_hide_conversation(&self, id: ConversationId) -> bool {
-        let may_be_member = |gap: &GapRow| {
-            id.is_group()
-                || gap.account_id == self.own_account_id
-                || id == ConversationId::derive_direct(self.own_account_id, gap.account_id)
-        };
-        self.has_unknown_authors
-            || self.unrecoverable_conversations.contains(&id)
-            || (id.is_group() && self.has_lost_own_conversations())
-            || self.own_gap.is_some()
-            || self.gaps.iter().any(may_be_member)
+    pub fn may_hide_conversation(context: &mut Context, id: ConversationId) -> Result<bool> {
+        let (view, gaps) = (Self::load_for(context, [], None)?, context.store.gaps());
+        // Only a hash tells the account of a direct conversation.
+        let may_be_member = |account_id| id.is_group() || id == ConversationId::derive_direct(view.own_account_id, account_id);
+        Ok(view.has_unknown_authors
+            || view.unrecoverable_conversations.contains(&id)
+            || gaps.is_unrecoverable(id)?
+            || (id.is_group() && view.has_lost_own_conversations())
+            || view.own_gap.is_some()
+            || !view.gaps.is_empty()
+            || gaps.has_other_account(view.own_account_id, may_be_member)?)
     }
 
     pub fn has_repairable_gap(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 //!
-//! - `upload` decides which operations are sealed now, with `mailbox_checks` and `key_waits`.
+//! - `upload` decides which operations are sealed now, with `mailbox_checks`, `key_waits` and `window`.
 //! - `logged_groups` has its rules for groups with a log, `state_repeats` supplies their new members, and `lost_changes`
 //!   repeats what a restored relay has lost. `imports` gives a log to a group from before those.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
@@ -19,6 +19,7 @@ mod sealing;
 mod state_repeats;
 mod unknown_accounts;
 mod upload;
+mod window;
 
 use backfills::Backfills;
 pub use backfills::discard_keys_of_erased_operations;
@@ -30,6 +31,7 @@ use ruvo_history::{Change, ConversationId, Draft, OperationHandle};
 use ruvo_protocol::AccountId;
 use upload::UploadPass;
 use web_time::{Duration, Instant};
+use window::UploadWindow;
 
 use super::context::Context;
 use super::drafts::{add_automatic_draft, append_draft, find_first_handle_of_copy, load_header};
@@ -49,6 +51,7 @@ const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Outbox {
     mailbox_checks: MailboxChecks,
     key_waits: KeyWaits,
+    window: UploadWindow,
     backfills: Backfills,
     logged_groups: LoggedGroups,
     /// Whether the last step left an intent behind a send that the relay has not accepted.
@@ -66,8 +69,9 @@ impl Outbox {
         self.is_waiting_for_acceptance
     }
 
+    /// Whether an entry waits for a group's log, or may do so beyond the window.
     pub fn is_waiting_for_groups(&self) -> bool {
-        self.logged_groups.is_waiting()
+        self.logged_groups.is_waiting() || self.window.deadline().is_some()
     }
 
     /// If an operation needs the relay's `finalize-upgrade`, returns when the device must log in again.
@@ -82,7 +86,7 @@ impl Outbox {
 
     /// Returns when an operation stops waiting for keys or for its group's log, or state may have to be repeated.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        [self.key_waits.find_deadline(), self.logged_groups.poll_timeout(now), self.find_upgrade_check_time()]
+        [self.key_waits.find_deadline(), self.window.deadline(), self.logged_groups.poll_timeout(now), self.find_upgrade_check_time()]
             .into_iter()
             .flatten()
             .min()
@@ -90,7 +94,7 @@ impl Outbox {
 
     /// The time without a login does not count toward any wait for keys or logs.
     pub fn handle_disconnection(&mut self) {
-        (self.key_waits, self.logged_in_at) = Default::default();
+        (self.key_waits, self.window, self.logged_in_at) = Default::default();
         self.logged_groups.handle_disconnection();
     }
 
@@ -124,6 +128,7 @@ impl Outbox {
         }
         self.mailbox_checks.update(passed_check_id);
         self.key_waits.start_step(uplink, now);
+        self.window.start_pass(now);
         (self.is_waiting_for_acceptance, self.is_waiting_for_upgrade) = (false, false);
         self.logged_in_at.get_or_insert(now);
         self.logged_groups.start_step(logs);

@@ -86,6 +86,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
                 self.context.has_more_work = true;
                 return self.sealer.finish(self.context);
             }
+            if self.outbox.window.end_pass_if_full(self.blocked_lanes.len(), self.now) {
+                break;
+            }
             if self.import_group(&entry)? {
                 continue;
             }
@@ -97,6 +100,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
                 && self.upload_entry(&entry)?
             {
                 sent_count += 1;
+                self.outbox.window.record_progress(self.blocked_lanes.len());
             } else {
                 self.blocked_lanes.insert(lane);
                 self.block_group(&entry)?;

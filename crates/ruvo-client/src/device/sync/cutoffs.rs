@@ -14,6 +14,7 @@ use crate::device::gap_state::{GapView, list_suppliers};
 use crate::device::key_cutoffs::{Cutoffs, list_valid_rows, sign_cutoff, store_part};
 use crate::device::uplink::Uplink;
 use crate::directory::retirements::{Retirements, RetiringEntry};
+use crate::store::tables::gaps::GapRow;
 use crate::store::tables::key_cutoffs::ALL_DEVICES;
 use crate::store::tables::sync_peers::Peers;
 use crate::wire::{OperationBatch, SyncRequest, device_message};
@@ -34,8 +35,45 @@ pub struct CutoffState {
     awaited_check_id: Option<u64>,
     /// Whether a conversation may have become complete.
     is_signing_due: bool,
+    /// The pass over the conversations that a step has interrupted.
+    signing_pass: Option<SigningPass>,
     /// True once the store is known to have no transfer.
     has_no_transfers: bool,
+}
+
+struct SigningPass {
+    remaining_ids: Vec<ConversationId>,
+    /// Whether every other conversation has its cutoff.
+    is_complete: bool,
+    /// The evidence with which it has started. It holds while `Context::gap_version` is `gap_version`.
+    gap_version: u64,
+    view: GapView,
+    has_unknown_authors: bool,
+    own_gap: Option<GapRow>,
+    peers: Peers,
+}
+
+impl SigningPass {
+    fn start(context: &mut Context) -> Result<Self> {
+        let view = GapView::load(context)?;
+        let own_gap = context.store.gaps().find(context.account_id())?;
+        let own_gap = own_gap.filter(|gap| view.list_gap_accounts().contains(&gap.account_id));
+        Ok(Self {
+            remaining_ids: context.history.run(&context.store, |history| history.list_conversation_ids())?,
+            is_complete: has_all_own_operations(context)?,
+            gap_version: context.gap_version,
+            view,
+            has_unknown_authors: has_unknown_authors(context)?,
+            own_gap,
+            peers: if own_gap.is_some() { context.store.sync_peers().load_all()? } else { Peers::new() },
+        })
+    }
+}
+
+impl CutoffState {
+    pub fn is_signing(&self) -> bool {
+        self.entry.is_some() && (self.is_signing_due || self.signing_pass.is_some())
+    }
 }
 
 impl Device {
@@ -76,12 +114,13 @@ impl HistorySync {
             if std::mem::replace(&mut state.list_hash, *list.head_hash()) != *list.head_hash() {
                 let entry = context.directory.load_retirements(&context.store, list.account_id())?.find_last();
                 state.entry = entry.filter(|it| context.progress.complete_cutoff_entry != Some((it.version, it.hash)));
-                state.awaited_check_id = state.entry.map(|_| uplink.check_mailbox());
+                (state.awaited_check_id, state.signing_pass) = (state.entry.map(|_| uplink.check_mailbox()), None);
+                // While the review of the gaps is postponed, so is another pass for the same entry.
+                let version = state.entry.map(|entry| entry.version);
+                state.is_signing_due |= context.progress.gap_review.is_none_or(|review| review.cutoff_version != version);
             }
-            state.is_signing_due |= state.awaited_check_id.take_if(|id| passed_check_id >= Some(*id)).is_some();
-            if let (Some(entry), None) = (state.entry, state.awaited_check_id)
-                && std::mem::take(&mut state.is_signing_due)
-            {
+            state.awaited_check_id.take_if(|id| passed_check_id >= Some(*id));
+            if let (Some(entry), None, true) = (state.entry, state.awaited_check_id, state.is_signing()) {
                 self.sign_cutoffs(context, entry)?;
                 uplink.require_durability();
             }
@@ -106,20 +145,20 @@ impl HistorySync {
     }
 
     fn sign_cutoffs(&mut self, context: &mut Context, entry: RetiringEntry) -> Result<()> {
+        let earlier_pass = self.cutoffs.signing_pass.take().filter(|pass| pass.gap_version == context.gap_version);
+        self.cutoffs.is_signing_due &= earlier_pass.is_some();
         if has_unread_own_envelopes(context)? {
             return Ok(());
         }
+        let mut pass = earlier_pass.map_or_else(|| SigningPass::start(context), Ok)?;
         let retirements = context.directory.load_retirements(&context.store, context.account_id())?;
         // The other devices get this one's cutoffs, or supply their own on request.
         let is_publisher =
             entry.signer_index == context.address().device_index || !retirements.is_active(entry.signer_index);
         let own_key = context.identity.public_keys().to_wire().signing_key;
-        let (view, has_unknown_authors) = (GapView::load(context)?, has_unknown_authors(context)?);
-        let own_gap = context.store.gaps().find(context.account_id())?;
-        let own_gap = own_gap.filter(|gap| view.list_gap_accounts().contains(&gap.account_id));
-        let peers = if own_gap.is_some() { context.store.sync_peers().load_all()? } else { Peers::new() };
-        let (mut is_complete, mut signed_count) = (has_all_own_operations(context)?, 0);
-        for id in context.history.run(&context.store, |history| history.list_conversation_ids())? {
+        let SigningPass { ref view, has_unknown_authors, own_gap, ref peers, .. } = pass;
+        let mut signed_count = 0;
+        while let Some(id) = pass.remaining_ids.pop() {
             let rows = list_valid_rows(context, id, &retirements)?;
             if rows
                 .iter()
@@ -131,7 +170,7 @@ impl HistorySync {
                 // One member's answer ends the gap of a group, but it may rest on outdated members, or on a lossy relay.
                 let has_silent_supplier = match own_gap.filter(|_| id.is_group()) {
                     Some(gap) => list_suppliers(&history.list_known_members(id)?)
-                        .any(|supplier| supplier != gap.account_id && !gap.is_supplied_by(&peers, supplier)),
+                        .any(|supplier| supplier != gap.account_id && !gap.is_supplied_by(peers, supplier)),
                     None => false,
                 };
                 Ok(has_silent_supplier
@@ -139,9 +178,12 @@ impl HistorySync {
                     || ((has_unknown_authors || own_gap.is_some()) && view.affects_conversation(history, id)?))
             })?;
             if may_lack_operations || !self.has_own_operations(context, id)? {
-                is_complete = false;
+                pass.is_complete = false;
             } else if signed_count == MAX_STEP_COUNT {
+                pass.remaining_ids.push(id);
+                // A conversation that arrives meanwhile is not in the pass, so another one confirms its result.
                 (self.cutoffs.is_signing_due, context.has_more_work) = (true, true);
+                self.cutoffs.signing_pass = Some(pass);
                 return Ok(());
             } else {
                 let part_ids = store_own_cutoff(context, id, entry, &retirements)?;
@@ -151,7 +193,11 @@ impl HistorySync {
                 signed_count += 1;
             }
         }
-        if is_complete {
+        if let Some(review) = &mut context.progress.gap_review {
+            review.cutoff_version = Some(entry.version);
+        }
+        context.has_more_work |= self.cutoffs.is_signing_due;
+        if pass.is_complete && !self.cutoffs.is_signing_due {
             (context.progress.complete_cutoff_entry, self.cutoffs.entry) = (Some((entry.version, entry.hash)), None);
         }
         Ok(())

@@ -36,6 +36,11 @@ impl DistantRequests {
         Ok(())
     }
 
+    /// Whether an account may have been left for a later periodic review.
+    pub fn has_postponed_account(&self) -> bool {
+        self.admitted_ids.iter().zip(MAX_ASKED_COUNTS).any(|(ids, max_count)| ids.len() == max_count)
+    }
+
     /// Returns false if the due request to `account_id` about the gap of `opened_at` must wait for a later periodic review.
     pub fn admit_account(&mut self, context: &Context, peers: &Peers, account_id: AccountId, opened_at: u64) -> bool {
         if !self.distant_ids.contains(&account_id) {

@@ -134,7 +134,7 @@ impl HistorySync {
 
     /// Ends that exemption, because the relay may have the creation of the group `id` from now on.
     pub(in crate::device) fn record_published_group(&self, context: &mut Context, id: ConversationId) -> Result<()> {
-        if context.store.group_checks().list_unpublished()?.contains(&id) { end_exemption(context, id) } else { Ok(()) }
+        if context.store.group_checks().is_unpublished(id)? { end_exemption(context, id) } else { Ok(()) }
     }
 
     /// Records that operations of any author may be missing.

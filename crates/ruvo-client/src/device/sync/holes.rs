@@ -12,6 +12,7 @@ use crate::device::context::Context;
 use crate::device::gap_state::{ANSWER_TIMEOUT_MS, GapView, compute_past_time, list_suppliers};
 use crate::store::tables::conversation_gaps::HoleRow;
 use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
 
 impl HistorySync {
@@ -19,6 +20,7 @@ impl HistorySync {
         if is_waiting_for_own_devices(context) {
             return Ok(());
         }
+        let mut loaded_peers = None;
         for id in std::mem::take(&mut self.changed_conversations) {
             if !self.report_deleted_admins(context, id)? {
                 self.changed_conversations.insert(id);
@@ -27,16 +29,18 @@ impl HistorySync {
             if refute_outsiders(context, id, &holes)? {
                 holes = update_holes(context, id)?;
             }
-            self.ask_about_holes(context, id, &holes)?;
+            if !holes.is_empty() {
+                let peers = loaded_peers.take().map_or_else(|| context.store.sync_peers().load_all(), Ok)?;
+                self.ask_about_holes(context, loaded_peers.insert(peers), id, &holes)?;
+            }
         }
         Ok(())
     }
 
     /// Asks the own account, the authors and the admins or the direct peer. If the holes remain after an answer or a
     /// timeout, it also asks the other members of a small group, or some of a large one.
-    fn ask_about_holes(&mut self, context: &mut Context, id: ConversationId, holes: &[HoleRow]) -> Result<()> {
+    fn ask_about_holes(&mut self, context: &mut Context, peers: &mut Peers, id: ConversationId, holes: &[HoleRow]) -> Result<()> {
         let Some(opened_at) = holes.iter().map(|row| row.opened_at).max() else { return Ok(()) };
-        let mut peers = context.store.sync_peers().load_all()?;
         let members = context.history.run(&context.store, |history| history.list_members(id))?;
         let admins = members.iter().filter(|member| member.is_admin || !id.is_group()).map(|member| member.account_id);
         // All members would otherwise ask the successor for a deletion notice that they are verifying.
@@ -48,9 +52,7 @@ impl HistorySync {
         let mut account_ids: BTreeSet<_> = admins.chain(authors).chain([context.account_id()]).collect();
         account_ids.extend(context.history.run(&context.store, |history| history.list_members_behind_damage(id))?);
         let is_answered = account_ids.len() == 1
-            || peers
-                .iter()
-                .any(|(device, peer)| peer.answered_at > opened_at && account_ids.contains(&device.account_id));
+            || account_ids.iter().any(|&it| GapRow::new(it, GapCause::Expiry, opened_at).list_answers(peers, it).next().is_some());
         let has_timed_out = opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS);
         if is_answered || has_timed_out {
             // An ordinary member's answer would offer the group, but it may stay offline or have pruned its history.
@@ -59,15 +61,15 @@ impl HistorySync {
                     && member.account_id != context.account_id()
                     && account_ids.contains(&member.account_id)
             });
-            if !expects_offer || has_timed_out || has_supplier_answered(context, &peers, id, opened_at)? {
-                self.name_daily_suppliers(context, &mut peers, id, &members, opened_at)?;
+            if !expects_offer || has_timed_out || has_supplier_answered(context, peers, id, opened_at)? {
+                self.name_daily_suppliers(context, peers, id, &members, opened_at)?;
             }
             account_ids.extend(list_suppliers(&members));
         }
         for account_id in account_ids {
             // The arrival of a device list starts another review.
             let devices = resolve_peers(context, account_id)?.unwrap_or_default();
-            self.start_idle_exchanges(context, &mut peers, &devices, opened_at)?;
+            self.start_idle_exchanges(context, peers, &devices, opened_at)?;
         }
         Ok(())
     }

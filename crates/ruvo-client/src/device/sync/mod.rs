@@ -7,7 +7,7 @@
 //! - `member_changes` tells whether any of that may be a change of members from before a group's import.
 //!
 //! When it is supplied:
-//! - `review` applies the rules of `gap_state`, and decides whom to ask.
+//! - `review` applies the rules of `gap_state`, and decides whom to ask. `review_schedule` decides when.
 //! - `own_gap` does that for the own account, with the evidence of `send_counts`.
 //! - `group_suppliers` chooses the members of large groups to ask, and `distant_members` paces the requests to the others.
 //!
@@ -48,6 +48,7 @@ mod report;
 mod requester;
 mod responder;
 mod review;
+mod review_schedule;
 mod send_counts;
 #[cfg(test)]
 mod tests;
@@ -82,6 +83,7 @@ const RETRY_INTERVAL_MS: u64 = 24 * 3_600_000;
 #[derive(Default)]
 pub struct HistorySync {
     must_review: bool,
+    minor_changes: review_schedule::MinorChanges,
     next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
     changed_conversations: BTreeSet<ConversationId>,
@@ -125,11 +127,14 @@ impl HistorySync {
             return Ok(());
         }
         context.progress.correct_sync_clock(context.relay_time_ms);
+        let is_first_run = self.next_review_at.is_none();
         if self.next_review_at.is_none_or(|review_at| review_at <= now) {
             self.next_review_at = Some(now + REVIEW_INTERVAL);
-            (self.must_review, self.has_due_requests, self.has_transfers) = (true, true, true);
+            (self.has_due_requests, self.has_transfers) = (true, true);
+            self.must_review |= !is_first_run;
             self.run_periodic_tasks(context, is_inbox_drained)?;
         }
+        let account_ids = self.plan_review(context, is_first_run)?;
         if self.must_review {
             self.changed_conversations.extend(context.store.holes().list_conversations()?);
         }
@@ -140,8 +145,9 @@ impl HistorySync {
             self.repeat_incomplete_group_answers(context)?;
             self.review_unconfirmed_suppliers(context)?;
             self.schedule_cutoffs();
-            self.must_review = false;
+            self.record_full_review(context)?;
         }
+        account_ids.into_iter().try_for_each(|account_id| self.review_account_gaps(context, account_id))?;
         if is_inbox_drained {
             self.upload_digests(context, uplink)?;
         }
@@ -160,11 +166,7 @@ impl HistorySync {
 
     /// Whether the open gaps were examined with all that the relay can tell about them.
     pub(super) fn has_reviewed_gaps(&self) -> bool {
-        self.next_review_at.is_some() && !self.must_review && !self.send_counts.is_awaited()
-    }
-
-    pub(super) fn next_review_at(&self) -> Option<Instant> {
-        self.next_review_at
+        self.next_review_at.is_some() && !self.must_review && self.minor_changes.is_empty() && !self.send_counts.is_awaited()
     }
 
     /// Prepares a new session to continue the stored transfers.

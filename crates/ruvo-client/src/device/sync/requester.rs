@@ -136,7 +136,7 @@ impl HistorySync {
         }
         // The answer may reveal devices that the stored list lacks. Lookups of the list wait until it has them.
         context.directory.refresh_list(&context.store, peer.account_id, gaps.device_list_version)?;
-        self.must_review = true;
+        self.schedule_minor_review(Some(peer.account_id));
         context.report_gap_change();
         for &id in complete_ids.iter().filter(|id| id.is_group()) {
             if !context.store.gaps().is_unrecoverable(id)? && context.store.holes().load(id)?.is_empty() {

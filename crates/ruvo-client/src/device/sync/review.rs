@@ -1,5 +1,7 @@
 //! Closes the gaps that answers have supplied, and decides which devices to ask about the rest.
 
+use ruvo_protocol::{AccountId, DeviceAddress};
+
 use super::deleted_accounts::list_replaceable_admins;
 use super::exchanges::is_waiting_for_own_devices;
 use super::own_gap::inherit_supplier_losses;
@@ -49,32 +51,49 @@ impl HistorySync {
             self.review_own_gap(context, uplink, gap, &mut peers, &own_devices)?;
         }
 
-        let asks_other_accounts = !is_waiting_for_own_devices(context);
-        for gap in context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause != GapCause::Block) {
-            let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
-            let asks_authors = gap.device_index.is_some()
-                || asks_other_accounts
-                    && self.distant_requests.admit_account(context, &peers, gap.account_id, gap.opened_at);
-            if !is_own && is_supplied(context, gap, &peers, asks_authors)? {
-                if gap.account_id == own_account_id {
-                    inherit_supplier_losses(context, gap, &peers)?;
-                }
-                self.close_gap(context, gap)?;
-                continue;
-            }
-            let authors = if asks_authors { resolve_peers(context, gap.account_id)? } else { None };
-            let devices = [own_devices.clone(), authors.unwrap_or_default()].concat();
-            // Each further envelope that cannot be read opens its gap again.
-            if gap.device_index.is_some() {
-                self.start_idle_exchanges(context, &mut peers, &devices, gap.opened_at)?;
-            } else {
-                self.start_outdated_exchanges(context, &mut peers, &devices, gap.opened_at)?;
-            }
+        for gap in context.store.gaps().load_all()? {
+            self.review_gap(context, gap, &mut peers, &own_devices)?;
         }
-        if asks_other_accounts {
+        if !is_waiting_for_own_devices(context) {
             self.review_group_suppliers(context, &mut peers)?;
         }
         Ok(())
+    }
+
+    /// Reviews only the gaps of another account.
+    pub(super) fn review_account_gaps(&mut self, context: &mut Context, account_id: AccountId) -> Result<()> {
+        let gaps = context.store.gaps().load(account_id)?;
+        // The arrival of the own list starts a full review.
+        let own_devices = if gaps.is_empty() { None } else { resolve_peers(context, context.account_id())? };
+        let Some(own_devices) = own_devices else { return Ok(()) };
+        let mut peers = context.store.sync_peers().load(context.account_id())?;
+        peers.extend(context.store.sync_peers().load(account_id)?);
+        gaps.into_iter().try_for_each(|gap| self.review_gap(context, gap, &mut peers, &own_devices))
+    }
+
+    /// Closes `gap` if it is supplied, and otherwise asks about it. `peers` has at least its account's devices and the own ones.
+    fn review_gap(&mut self, context: &mut Context, gap: GapRow, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
+        if gap.cause == GapCause::Block {
+            return Ok(());
+        }
+        let is_own = gap.account_id == context.account_id() && gap.device_index.is_none();
+        let asks_authors = gap.device_index.is_some()
+            || !is_waiting_for_own_devices(context)
+                && self.distant_requests.admit_account(context, peers, gap.account_id, gap.opened_at);
+        if !is_own && is_supplied(context, gap, peers, asks_authors)? {
+            if gap.account_id == context.account_id() {
+                inherit_supplier_losses(context, gap, peers)?;
+            }
+            return self.close_gap(context, gap);
+        }
+        let authors = if asks_authors { resolve_peers(context, gap.account_id)? } else { None };
+        let devices = [own_devices, &authors.unwrap_or_default()].concat();
+        // Each further envelope that cannot be read opens its gap again.
+        if gap.device_index.is_some() {
+            self.start_idle_exchanges(context, peers, &devices, gap.opened_at)
+        } else {
+            self.start_outdated_exchanges(context, peers, &devices, gap.opened_at)
+        }
     }
 }
 

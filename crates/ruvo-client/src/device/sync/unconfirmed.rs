@@ -101,7 +101,6 @@ fn load_refusals(context: &Context) -> Result<BTreeSet<Refusal>> {
 }
 
 fn find_gap(context: &Context, device: DeviceAddress) -> Result<Option<GapRow>> {
-    let is_of_device =
-        |gap: &GapRow| (gap.account_id, gap.device_index) == (device.account_id, Some(device.device_index));
-    Ok(context.store.gaps().load_all()?.into_iter().find(|gap| gap.is_unconfirmed() && is_of_device(gap)))
+    let mut gaps = context.store.gaps().load(device.account_id)?.into_iter();
+    Ok(gaps.find(|gap| gap.is_unconfirmed() && gap.device_index == Some(device.device_index)))
 }

@@ -77,6 +77,10 @@ impl GroupCheckTable<'_> {
         self.save(id, UNPUBLISHED)
     }
 
+    pub fn is_unpublished(&self, id: ConversationId) -> Result<bool> {
+        Ok(self.load_completion_time(id)? == UNPUBLISHED)
+    }
+
     pub fn list_unpublished(&self) -> Result<Vec<ConversationId>> {
         let sql = "SELECT conversation_id FROM group_checks WHERE complete_at = ?";
         self.0.query_all(sql, [UNPUBLISHED], read_conversation_id)

@@ -115,6 +115,17 @@ impl GapTable<'_> {
         self.0.query_optional(sql, (), read_gap)
     }
 
+    /// Whether an account besides `own_account_id` has a gap and `is_selected`.
+    pub fn has_other_account(&self, own_account_id: AccountId, is_selected: impl Fn(AccountId) -> bool) -> Result<bool> {
+        let mut statement = self.0.connection().prepare_cached("SELECT account_id FROM gaps WHERE account_id != ?")?;
+        let mut account_ids = statement.query_map([own_account_id.0], read_account_id)?;
+        Ok(account_ids.find(|result| result.as_ref().map_or(true, |&it| is_selected(it))).transpose()?.is_some())
+    }
+
+    pub fn count_rows(&self) -> Result<u64> {
+        self.0.query_value("SELECT count(*) FROM gaps", ())
+    }
+
     pub fn is_empty(&self) -> Result<bool> {
         self.0.query_value("SELECT NOT EXISTS (SELECT 1 FROM gaps)", ())
     }
