@@ -118,7 +118,9 @@ impl Invocation {
                     _ = client.flush(self.compute_remaining_time().min(MAX_PRUNING_REPORT_WAIT));
                 }
                 if client.has_pending_pruning()? {
-                    print_notice("warning: the pruned messages are hidden, and stay in the files until the next online command");
+                    print_notice(
+                        "warning: the pruned messages are hidden, and stay in the files until the next online command",
+                    );
                 }
                 json!({"pruned_count": pruned_count})
             }

@@ -41,7 +41,12 @@ impl Device {
     }
 
     /// Takes the clocks of a step. `relay_time_ms` is `None` without a login.
-    pub(super) fn read_step_clocks(&mut self, now: Now, uptime_ms: Option<u64>, relay_time_ms: Option<u64>) -> Result<()> {
+    pub(super) fn read_step_clocks(
+        &mut self,
+        now: Now,
+        uptime_ms: Option<u64>,
+        relay_time_ms: Option<u64>,
+    ) -> Result<()> {
         let Some(now_ms) = relay_time_ms else {
             self.read_clocks(now, uptime_ms);
             return Ok(());
@@ -53,7 +58,10 @@ impl Device {
                 hidden_messages.entry(id).or_default().push(message);
             }
             for (conversation_id, messages) in hidden_messages {
-                events.extend([Event::MessagesChanged { conversation_id, messages }, Event::ConversationChanged(conversation_id)]);
+                events.extend([
+                    Event::MessagesChanged { conversation_id, messages },
+                    Event::ConversationChanged(conversation_id),
+                ]);
             }
         }
         expiry_clock.confirm_time(progress, now_ms, now, uptime_ms);

@@ -91,7 +91,9 @@ impl Retirements {
 
     /// Whether a device has revoked itself in an entry after `version`.
     pub fn has_own_revocation_after(&self, version: u32) -> bool {
-        self.entries.iter().any(|it| it.version > version && it.revoked_index.0 > 0 && it.revoked_index == it.signer_index)
+        self.entries
+            .iter()
+            .any(|it| it.version > version && it.revoked_index.0 > 0 && it.revoked_index == it.signer_index)
     }
 
     /// Returns the active devices that have promised cutoffs in an entry from `min_version` on, each with that entry's version.

@@ -25,7 +25,9 @@ impl History<'_> {
             for record in &mut records {
                 if record.resolution.is_pruned {
                     self.erase_message_content(record)?;
-                } else if is_erasable(record) && !self.has_unacknowledged_record(std::slice::from_ref(record), &is_in_outbox)? {
+                } else if is_erasable(record)
+                    && !self.has_unacknowledged_record(std::slice::from_ref(record), &is_in_outbox)?
+                {
                     self.edit_conversation(id)?.has_erased_messages = true;
                     if record.has_content {
                         self.erase_message_content(record)?;

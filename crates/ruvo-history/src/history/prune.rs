@@ -11,8 +11,8 @@ use super::History;
 use super::state::decode_state;
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution, Status,
-    StoreError, Content, wire,
+    Action, Content, ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution,
+    Status, StoreError, wire,
 };
 
 /// The messages that one call examines.
@@ -108,7 +108,8 @@ impl History<'_> {
         let pruned_positions = records.iter().filter(|it| it.resolution.is_pruned).map(|it| it.header.position());
         let last_position = pruned_positions.max();
         let mut revisions = records.iter().filter(|it| it.has_content && Some(it.header.position()) < last_position);
-        revisions.try_for_each(|record| self.prune_record(record).and_then(|()| self.store.erase_content(record.handle)))
+        revisions
+            .try_for_each(|record| self.prune_record(record).and_then(|()| self.store.erase_content(record.handle)))
     }
 
     /// Erases the old contents that are buffered or voided. It also stops waiting for those that other devices have

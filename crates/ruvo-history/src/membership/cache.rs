@@ -53,7 +53,8 @@ impl MembershipCache {
         {
             self.remove(oldest_id);
         }
-        let log_weight: usize = membership.logged.iter().flat_map(|it| it.list_logs()).map(|log| log.compute_weight()).sum();
+        let log_weight: usize =
+            membership.logged.iter().flat_map(|it| it.list_logs()).map(|log| log.compute_weight()).sum();
         let weight = ENTRY_WEIGHT + membership.nodes.len() + membership.grants.len() + log_weight;
         (self.use_count, self.total_weight) = (self.use_count + 1, self.total_weight + weight);
         self.use_order.insert(self.use_count, id);

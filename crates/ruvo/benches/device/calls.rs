@@ -4,7 +4,10 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use ruvo_client::{AccountId, Conversation, ConversationId, FileOptions, GroupPolicy, Change, Client, Content, Direction, Identity, StateScope, StoreOptions};
+use ruvo_client::{
+    AccountId, Change, Client, Content, Conversation, ConversationId, Direction, FileOptions, GroupPolicy, Identity,
+    StateScope, StoreOptions,
+};
 use ruvo_cluster::LocalCluster;
 use serde_json::Value;
 
@@ -49,14 +52,19 @@ pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions, mut times: M
         })?;
     }
     let client = Client::open(store, TIMEOUT)?;
-    times.time_call("replace_recovery_key", || client.replace_recovery_key(TIMEOUT).and_then(|_| client.flush(TIMEOUT)))?;
+    times.time_call("replace_recovery_key", || {
+        client.replace_recovery_key(TIMEOUT).and_then(|_| client.flush(TIMEOUT))
+    })?;
     time_method!(times, client.enable_backup(TIMEOUT));
     times.time_call("back_up of everything", || client.back_up(TIMEOUT))?;
     let id = find_largest_conversation(&client, client.list_conversations()?)?.id;
     for _ in 0..ROUND_COUNT {
         client.wait_for_acknowledgement(&client.send_text(id, "Hello")?, TIMEOUT)?;
         let status = times.time_call("back_up of one message", || client.back_up(TIMEOUT))?;
-        ensure!(time_method!(times, client.fetch_backup_status(TIMEOUT)) == Some(status), "the backup's status differs");
+        ensure!(
+            time_method!(times, client.fetch_backup_status(TIMEOUT)) == Some(status),
+            "the backup's status differs"
+        );
     }
     time_method!(times, client.disable_backup(TIMEOUT));
     times.time_call("prune_history of everything", || client.prune_history(None, u64::MAX))?;
@@ -68,7 +76,10 @@ fn time_message_calls(client: &Client, id: ConversationId, times: &mut Measureme
     ensure!(time_method!(times, client.list_members(id)).len() == 2, "a member is missing");
     time_method!(times, client.list_gaps());
     let oldest = time_method!(times, client.read_messages(id, Direction::Forward, None, 50)).remove(0);
-    ensure!(time_method!(times, client.get_message(id, oldest.identity())).as_ref() == Some(&oldest), "the message differs");
+    ensure!(
+        time_method!(times, client.get_message(id, oldest.identity())).as_ref() == Some(&oldest),
+        "the message differs"
+    );
     time_method!(times, client.mark_messages_read(id, &[oldest.identity()]));
     time_method!(times, client.mark_read(id));
     time_method!(times, client.accept_conversation(id));
@@ -84,7 +95,10 @@ fn time_message_calls(client: &Client, id: ConversationId, times: &mut Measureme
     time_method!(times, client.submit_batch(id, vec![Change::Send(Content::from_text("Hello")); BATCH_LENGTH]));
     let scope = StateScope::Conversation;
     time_method!(times, client.submit(id, Change::SetState { scope, key: "title".into(), value: "Title".into() }));
-    ensure!(time_method!(times, client.get_state(id, scope, "title")).is_some_and(|it| it == "Title"), "the title differs");
+    ensure!(
+        time_method!(times, client.get_state(id, scope, "title")).is_some_and(|it| it == "Title"),
+        "the title differs"
+    );
     Ok(())
 }
 
@@ -118,7 +132,10 @@ fn time_online_calls(client: &Client, id: ConversationId, peer: AccountId, times
         let receipt = client.send_file(id, &path, FileOptions::default())?;
         client.wait_for_acknowledgement(&receipt, TIMEOUT).map(|()| receipt.operation_id)
     })?;
-    time_method!(times, client.download_file(id, Identity { author: client.account_id(), id: message_id }, &copy_path, TIMEOUT));
+    time_method!(
+        times,
+        client.download_file(id, Identity { author: client.account_id(), id: message_id }, &copy_path, TIMEOUT)
+    );
     ensure!(std::fs::read(copy_path)? == FILE_CONTENT, "the file differs");
     Ok(())
 }
@@ -132,7 +149,9 @@ fn time_device_calls(cluster: &LocalCluster, client: &Client, directory: &Path, 
         client.schedule_history_audit().and_then(|()| client.sync(TIMEOUT))
     })?;
     // The call itself waits only 5 s for its cutoffs.
-    times.time_call("revoke_device", || client.revoke_device(code.device_id(), TIMEOUT).and_then(|()| client.sync(TIMEOUT)))?;
+    times.time_call("revoke_device", || {
+        client.revoke_device(code.device_id(), TIMEOUT).and_then(|()| client.sync(TIMEOUT))
+    })?;
     let devices = time_method!(times, client.list_devices());
     ensure!(devices.iter().any(|it| it.id == code.device_id() && it.is_revoked), "the device is not revoked");
     Ok(())

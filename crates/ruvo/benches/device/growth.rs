@@ -125,7 +125,11 @@ impl<'a> Account<'a> {
         self.times.time_call("upload of all groups", || device.wait_for_pending_operations(TIMEOUT))?;
         device.disconnect();
         self.times.time_call("download of all groups", || peer.sync(TIMEOUT))?;
-        let count = peer.list_conversations()?.iter().filter(|it| it.id.is_group() && it.unread_count == 1 && !it.has_gap).count();
+        let count = peer
+            .list_conversations()?
+            .iter()
+            .filter(|it| it.id.is_group() && it.unread_count == 1 && !it.has_gap)
+            .count();
         ensure!(count == size, "{count} of {size} groups have arrived");
         self.times.time_call("delete_account", || device.delete_account(TIMEOUT))
     }

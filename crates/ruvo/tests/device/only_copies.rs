@@ -97,7 +97,8 @@ fn pruning_is_undone_if_a_device_has_revoked_itself_before_it_could_know() {
     let cluster = TestCluster::start();
     let (phone, notes_id) = create_account_with_note(&cluster);
     let laptop = phone.link_device(&cluster);
-    let [edited_id, deleted_id] = ["draft", "deleted note"].map(|text| phone.send_text(notes_id, text).unwrap().operation_id);
+    let [edited_id, deleted_id] =
+        ["draft", "deleted note"].map(|text| phone.send_text(notes_id, text).unwrap().operation_id);
     phone.upload(phone.edit_text(notes_id, edited_id, "edited"));
     run_sync_rounds(&[&laptop, &phone]);
     laptop.disconnect();

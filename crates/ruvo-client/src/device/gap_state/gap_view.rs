@@ -195,7 +195,8 @@ impl GapView {
     pub fn may_hide_conversation(context: &mut Context, id: ConversationId) -> Result<bool> {
         let (view, gaps) = (Self::load_for(context, [], None)?, context.store.gaps());
         // Only a hash tells the account of a direct conversation.
-        let may_be_member = |account_id| id.is_group() || id == ConversationId::derive_direct(view.own_account_id, account_id);
+        let may_be_member =
+            |account_id| id.is_group() || id == ConversationId::derive_direct(view.own_account_id, account_id);
         Ok(view.has_unknown_authors
             || view.unrecoverable_conversations.contains(&id)
             || gaps.is_unrecoverable(id)?

@@ -86,10 +86,15 @@ impl Outbox {
 
     /// Returns when an operation stops waiting for keys or for its group's log, or state may have to be repeated.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        [self.key_waits.find_deadline(), self.window.deadline(), self.logged_groups.poll_timeout(now), self.find_upgrade_check_time()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.key_waits.find_deadline(),
+            self.window.deadline(),
+            self.logged_groups.poll_timeout(now),
+            self.find_upgrade_check_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The time without a login does not count toward any wait for keys or logs.

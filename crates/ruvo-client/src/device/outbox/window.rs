@@ -21,7 +21,9 @@ pub struct UploadWindow {
 
 impl UploadWindow {
     pub fn start_pass(&mut self, now: Instant) {
-        if self.deadline.take().is_some_and(|deadline| deadline <= now) || self.stalled_pass_count >= MAX_STALLED_PASS_COUNT {
+        if self.deadline.take().is_some_and(|deadline| deadline <= now)
+            || self.stalled_pass_count >= MAX_STALLED_PASS_COUNT
+        {
             (self.doubling_count, self.stalled_pass_count) = (self.doubling_count + 1, 0);
         }
     }

@@ -117,7 +117,8 @@ impl HistorySync {
                 (state.awaited_check_id, state.signing_pass) = (state.entry.map(|_| uplink.check_mailbox()), None);
                 // While the review of the gaps is postponed, so is another pass for the same entry.
                 let version = state.entry.map(|entry| entry.version);
-                state.is_signing_due |= context.progress.gap_review.is_none_or(|review| review.cutoff_version != version);
+                state.is_signing_due |=
+                    context.progress.gap_review.is_none_or(|review| review.cutoff_version != version);
             }
             state.awaited_check_id.take_if(|id| passed_check_id >= Some(*id));
             if let (Some(entry), None, true) = (state.entry, state.awaited_check_id, state.is_signing()) {

@@ -39,7 +39,13 @@ impl HistorySync {
 
     /// Asks the own account, the authors and the admins or the direct peer. If the holes remain after an answer or a
     /// timeout, it also asks the other members of a small group, or some of a large one.
-    fn ask_about_holes(&mut self, context: &mut Context, peers: &mut Peers, id: ConversationId, holes: &[HoleRow]) -> Result<()> {
+    fn ask_about_holes(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        holes: &[HoleRow],
+    ) -> Result<()> {
         let Some(opened_at) = holes.iter().map(|row| row.opened_at).max() else { return Ok(()) };
         let members = context.history.run(&context.store, |history| history.list_members(id))?;
         let admins = members.iter().filter(|member| member.is_admin || !id.is_group()).map(|member| member.account_id);
@@ -52,7 +58,9 @@ impl HistorySync {
         let mut account_ids: BTreeSet<_> = admins.chain(authors).chain([context.account_id()]).collect();
         account_ids.extend(context.history.run(&context.store, |history| history.list_members_behind_damage(id))?);
         let is_answered = account_ids.len() == 1
-            || account_ids.iter().any(|&it| GapRow::new(it, GapCause::Expiry, opened_at).list_answers(peers, it).next().is_some());
+            || account_ids
+                .iter()
+                .any(|&it| GapRow::new(it, GapCause::Expiry, opened_at).list_answers(peers, it).next().is_some());
         let has_timed_out = opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS);
         if is_answered || has_timed_out {
             // An ordinary member's answer would offer the group, but it may stay offline or have pruned its history.

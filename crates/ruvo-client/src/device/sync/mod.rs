@@ -166,7 +166,10 @@ impl HistorySync {
 
     /// Whether the open gaps were examined with all that the relay can tell about them.
     pub(super) fn has_reviewed_gaps(&self) -> bool {
-        self.next_review_at.is_some() && !self.must_review && self.minor_changes.is_empty() && !self.send_counts.is_awaited()
+        self.next_review_at.is_some()
+            && !self.must_review
+            && self.minor_changes.is_empty()
+            && !self.send_counts.is_awaited()
     }
 
     /// Prepares a new session to continue the stored transfers.

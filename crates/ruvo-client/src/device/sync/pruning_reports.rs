@@ -31,13 +31,20 @@ pub enum ReportState {
 
 impl HistorySync {
     /// Sends the account's other devices a report if one is due. Returns whether it has released the retained contents.
-    pub(in crate::device) fn upload_pruning_report(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<bool> {
-        let (account_id, has_retained_contents) = (context.account_id(), context.progress.retention_list_version.is_some());
-        if context.progress.must_report_pruning || (has_retained_contents && self.pruning_report == ReportState::Unsent) {
+    pub(in crate::device) fn upload_pruning_report(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+    ) -> Result<bool> {
+        let (account_id, has_retained_contents) =
+            (context.account_id(), context.progress.retention_list_version.is_some());
+        if context.progress.must_report_pruning || (has_retained_contents && self.pruning_report == ReportState::Unsent)
+        {
             let devices = if uplink.has_sync_capacity() { uplink.prepare_account(context, account_id)? } else { None };
             let Some(devices) = devices else { return Ok(false) };
             send_pruning_report(context, uplink, &devices)?;
-            (context.progress.must_report_pruning, self.pruning_report) = (false, ReportState::Sent(uplink.last_sequence()));
+            (context.progress.must_report_pruning, self.pruning_report) =
+                (false, ReportState::Sent(uplink.last_sequence()));
         }
         if !has_retained_contents {
             return Ok(false);
@@ -46,7 +53,9 @@ impl HistorySync {
             self.pruning_report = ReportState::Complete;
             context.directory.refresh_deletion(&context.store, account_id)?;
         }
-        if self.pruning_report != ReportState::Complete || context.directory.resolve_deletion(&context.store, account_id)?.is_none() {
+        if self.pruning_report != ReportState::Complete
+            || context.directory.resolve_deletion(&context.store, account_id)?.is_none()
+        {
             return Ok(false);
         }
         uplink.require_durability();

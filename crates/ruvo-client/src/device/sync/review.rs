@@ -72,7 +72,13 @@ impl HistorySync {
     }
 
     /// Closes `gap` if it is supplied, and otherwise asks about it. `peers` has at least its account's devices and the own ones.
-    fn review_gap(&mut self, context: &mut Context, gap: GapRow, peers: &mut Peers, own_devices: &[DeviceAddress]) -> Result<()> {
+    fn review_gap(
+        &mut self,
+        context: &mut Context,
+        gap: GapRow,
+        peers: &mut Peers,
+        own_devices: &[DeviceAddress],
+    ) -> Result<()> {
         if gap.cause == GapCause::Block {
             return Ok(());
         }

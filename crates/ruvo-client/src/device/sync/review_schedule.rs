@@ -55,17 +55,25 @@ impl HistorySync {
         if has_any {
             let gap_count = context.store.gaps().count_rows()?;
             review.due_at_ms = review.due_at_ms.min(now_ms + gap_count * DELAY_PER_GAP_MS);
-            self.must_review |= gap_count <= MIN_GAP_COUNT.max(review.gap_count - review.gap_count / CLOSED_GAP_DIVISOR);
+            self.must_review |=
+                gap_count <= MIN_GAP_COUNT.max(review.gap_count - review.gap_count / CLOSED_GAP_DIVISOR);
         }
         // The relay's time may have jumped back.
-        let is_postponed = (now_ms + 1..=compute_periodic_time_ms(now_ms) + MAX_CLOCK_ERROR_MS).contains(&review.due_at_ms);
+        let is_postponed =
+            (now_ms + 1..=compute_periodic_time_ms(now_ms) + MAX_CLOCK_ERROR_MS).contains(&review.due_at_ms);
         self.must_review |= !is_postponed || has_own_change || (is_first_run && review.is_unfinished);
         Ok(if self.must_review { BTreeSet::new() } else { account_ids })
     }
 
     pub(super) fn record_full_review(&mut self, context: &mut Context) -> Result<()> {
-        let (gap_count, due_at_ms) = (context.store.gaps().count_rows()?, compute_periodic_time_ms(context.relay_time_ms));
-        context.progress.gap_review = (gap_count > MIN_GAP_COUNT).then_some(GapReview { due_at_ms, gap_count, cutoff_version: None, is_unfinished: true });
+        let (gap_count, due_at_ms) =
+            (context.store.gaps().count_rows()?, compute_periodic_time_ms(context.relay_time_ms));
+        context.progress.gap_review = (gap_count > MIN_GAP_COUNT).then_some(GapReview {
+            due_at_ms,
+            gap_count,
+            cutoff_version: None,
+            is_unfinished: true,
+        });
         self.must_review = false;
         Ok(())
     }

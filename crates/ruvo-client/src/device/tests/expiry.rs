@@ -15,7 +15,8 @@ fn receive_messages(message_count: usize) -> (ScriptedDevice, ConversationId) {
     let mut device = ScriptedDevice::new();
     let mut sender = TestSender::new(&mut device, true);
     let id = sender.history.open_direct(device.device.context.account_id());
-    let mut operations = sender.history.publish(id, Change::SetMessageLifetime(Some(Duration::from_millis(LIFETIME_MS))), 1_000);
+    let mut operations =
+        sender.history.publish(id, Change::SetMessageLifetime(Some(Duration::from_millis(LIFETIME_MS))), 1_000);
     operations.extend((0..message_count).map(|_| sender.history.send_text(id, "text", 1_000)));
     device.log_in();
     let envelopes = operations.iter().map(|operation| sender.encrypt(operation)).collect();
@@ -28,7 +29,12 @@ fn receive_messages(message_count: usize) -> (ScriptedDevice, ConversationId) {
 }
 
 /// Returns the text of each shown message, as a call does that reads those clocks.
-fn read_texts(device: &mut ScriptedDevice, id: ConversationId, wall_time_ms: u64, uptime_ms: Option<u64>) -> Vec<Option<String>> {
+fn read_texts(
+    device: &mut ScriptedDevice,
+    id: ConversationId,
+    wall_time_ms: u64,
+    uptime_ms: Option<u64>,
+) -> Vec<Option<String>> {
     if device.device.read_clocks(Now { instant: device.now, wall_time_ms }, uptime_ms) {
         device.device.erase_due_messages().unwrap();
     }

@@ -116,7 +116,11 @@ impl GapTable<'_> {
     }
 
     /// Whether an account besides `own_account_id` has a gap and `is_selected`.
-    pub fn has_other_account(&self, own_account_id: AccountId, is_selected: impl Fn(AccountId) -> bool) -> Result<bool> {
+    pub fn has_other_account(
+        &self,
+        own_account_id: AccountId,
+        is_selected: impl Fn(AccountId) -> bool,
+    ) -> Result<bool> {
         let mut statement = self.0.connection().prepare_cached("SELECT account_id FROM gaps WHERE account_id != ?")?;
         let mut account_ids = statement.query_map([own_account_id.0], read_account_id)?;
         Ok(account_ids.find(|result| result.as_ref().map_or(true, |&it| is_selected(it))).transpose()?.is_some())

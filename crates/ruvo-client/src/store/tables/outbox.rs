@@ -90,7 +90,8 @@ impl OutboxTable<'_> {
 
     /// Returns the position, the group and the version of each intent that is in its log.
     pub fn list_appended_intents(&self) -> Result<Vec<(i64, ConversationId, u64)>> {
-        let sql = "SELECT position, conversation_id, log_version FROM outbox WHERE log_version NOT NULL ORDER BY position";
+        let sql =
+            "SELECT position, conversation_id, log_version FROM outbox WHERE log_version NOT NULL ORDER BY position";
         self.0.query_all(sql, (), |row| Ok((row.get(0)?, ConversationId(row.get(1)?), row.get(2)?)))
     }
 

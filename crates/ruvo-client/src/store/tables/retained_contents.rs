@@ -9,7 +9,9 @@ pub struct RetainedContents<'a>(&'a Store);
 
 /// A step of the migration to format 10.
 pub fn create_table(store: &Store) -> Result<()> {
-    store.execute("CREATE TABLE retained_contents (handle INTEGER PRIMARY KEY, location INTEGER NOT NULL)", ()).map(drop)
+    store
+        .execute("CREATE TABLE retained_contents (handle INTEGER PRIMARY KEY, location INTEGER NOT NULL)", ())
+        .map(drop)
 }
 
 impl Store {
