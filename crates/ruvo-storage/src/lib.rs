@@ -38,6 +38,7 @@ mod prefetch;
 mod segmented_map;
 mod simulation;
 mod space_reservation;
+mod sparse_box;
 mod storage;
 mod store;
 mod wal;
@@ -52,6 +53,7 @@ pub use owner::{DiskClaim, DiskOwner, OwnerFinder};
 pub use prefetch::prefetch;
 pub use segmented_map::SegmentedMap;
 pub use simulation::{DiskImage, MachineImage, SimulatedDisk};
+pub use sparse_box::{Sparse, SparseBox};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
     FilePin, FileWriter, FullDiskAction, KeyVisitor, MAX_KEY_BYTES, MemoryStore, PAGE_CONTENT_BYTES,

@@ -10,7 +10,7 @@ use ruvo_protocol::wire::{Error, ErrorCode, Pong, Signal, server_message};
 use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
-use ruvo_storage::StorageError;
+use ruvo_storage::{SparseBox, StorageError};
 
 use super::connection_table::{ConnectionTable, ListEntry};
 use super::decoded_frame::{DecodedFrame, DecodedMessage, PreparedSend};
@@ -43,16 +43,17 @@ pub struct Connections {
     bulk_ids: VecDeque<ConnectionId>,
 }
 
+/// A node has a million of them, and the allocator's size class after 384 bytes is 448.
 pub struct Connection {
     pub state: ConnectionState,
     /// Messages for the next frame, other than `SendAck` and delivery, which are built from the shard's state.
-    messages: Vec<server_message::Kind>,
+    messages: SparseBox<Vec<server_message::Kind>>,
     is_scheduled: bool,
     is_bulk_scheduled: bool,
     /// The socket's buffer is full, so nothing is delivered.
     pub is_blocked: bool,
     unread_signal_bytes: u32,
-    pub pending_request_count: usize,
+    pub pending_request_count: u32,
     pub last_frame_at: Instant,
     pub list_entry: Option<ListEntry>,
 }
@@ -273,7 +274,7 @@ impl DevicesView<'_> {
         let nonce: [u8; 32] = self.context.rng.random();
         let connection = Connection {
             state: ConnectionState::Challenged { nonce },
-            messages: Vec::new(),
+            messages: SparseBox::default(),
             is_scheduled: false,
             is_bulk_scheduled: false,
             is_blocked: false,
@@ -346,7 +347,7 @@ impl DevicesView<'_> {
     fn write_connection(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         connection.is_scheduled = false;
-        for message in std::mem::take(&mut connection.messages) {
+        for message in connection.messages.take() {
             self.context.output.write_device_message(connection_id, message);
         }
         if !connection.is_blocked {
@@ -416,8 +417,8 @@ impl DevicesView<'_> {
     }
 
     pub(super) fn close_connection(&mut self, connection_id: ConnectionId, last_message: server_message::Kind) {
-        let Some(connection) = self.remove_connection(connection_id) else { return };
-        for message in connection.messages.into_iter().chain([last_message]) {
+        let Some(mut connection) = self.remove_connection(connection_id) else { return };
+        for message in connection.messages.take().into_iter().chain([last_message]) {
             self.context.output.write_device_message(connection_id, message);
         }
         self.context.output.finish_device_frame(connection_id);

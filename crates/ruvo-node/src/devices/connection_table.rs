@@ -4,6 +4,8 @@
 //! longer serve its connections, their lists are *retired*: the table hides them at once, and later rounds close them.
 //! See `journal/million-connections.md`.
 
+use std::num::NonZeroU32;
+
 use ruvo_protocol::{HashRange, ShardId};
 use ruvo_storage::{SegmentedMap, prefetch};
 
@@ -16,14 +18,14 @@ pub const SEGMENT_COUNT: usize = 64;
 pub struct ConnectionTable {
     connections: SegmentedMap<ConnectionId, Box<Connection>, SEGMENT_COUNT>,
     /// The retired lists that still have connections.
-    retired_list_ids: Vec<u32>,
+    retired_list_ids: Vec<NonZeroU32>,
     divided_lists: Vec<DividedLists>,
     last_list_id: u32,
 }
 
 /// The lists of a shard that has split, whose connections may still name it instead of its child.
 pub struct DividedLists {
-    list_ids: [u32; 2],
+    list_ids: [NonZeroU32; 2],
     parent_range: HashRange,
     child_id: ShardId,
 }
@@ -37,7 +39,7 @@ impl DividedLists {
 /// Connections of one replica, roughly in the order of their logins. A connection is in at most one list.
 pub struct ConnectionList {
     shard_id: ShardId,
-    list_id: u32,
+    list_id: NonZeroU32,
     connection_ids: Vec<ConnectionId>,
 }
 
@@ -45,7 +47,7 @@ pub struct ConnectionList {
 #[derive(Clone, Copy)]
 pub struct ListEntry {
     pub shard_id: ShardId,
-    list_id: u32,
+    list_id: NonZeroU32,
     index: u32,
 }
 
@@ -102,7 +104,11 @@ impl ConnectionTable {
 
     pub fn create_list(&mut self, shard_id: ShardId) -> ConnectionList {
         self.last_list_id = self.last_list_id.wrapping_add(1);
-        ConnectionList { shard_id, list_id: self.last_list_id, connection_ids: Vec::new() }
+        ConnectionList {
+            shard_id,
+            list_id: NonZeroU32::MIN.saturating_add(self.last_list_id),
+            connection_ids: Vec::new(),
+        }
     }
 
     /// The connection must be in no list that is still in use.
@@ -146,6 +152,6 @@ impl ConnectionTable {
     }
 }
 
-fn is_hidden(connection: &Connection, retired_list_ids: &[u32]) -> bool {
+fn is_hidden(connection: &Connection, retired_list_ids: &[NonZeroU32]) -> bool {
     retired_list_ids.iter().any(|&list_id| connection.list_entry.is_some_and(|entry| entry.list_id == list_id))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, HistoryPosition, Subscribe, server_message};
 use ruvo_shard::format::{Trim, command};
 use ruvo_shard::{MailboxReader, Page, ReadStatus};
-use ruvo_storage::StorageError;
+use ruvo_storage::{Sparse, SparseBox, StorageError};
 
 use super::connection::Session;
 use super::{Devices, DevicesView};
@@ -31,6 +31,12 @@ pub struct Delivery {
     acknowledged_sequence: u64,
     /// Whether [`super::unconfirmed_trims::UnconfirmedTrims`] has the connection.
     pub has_unconfirmed_trim: bool,
+    checks: SparseBox<MailboxChecks>,
+}
+
+/// What a connection holds from a `Subscribe` or a `CheckMailbox` until its `CaughtUp`.
+#[derive(Default, PartialEq)]
+struct MailboxChecks {
     running_check: Option<MailboxCheck>,
     /// The latest `check_id` that arrived after `running_check` started.
     next_check_id: Option<u64>,
@@ -38,8 +44,16 @@ pub struct Delivery {
     caught_up: Option<CaughtUp>,
 }
 
+impl Sparse for MailboxChecks {
+    const EMPTY: &Self = &Self { running_check: None, next_check_id: None, caught_up: None };
+
+    fn is_empty(&self) -> bool {
+        self == Self::EMPTY
+    }
+}
+
 /// A read-index check in progress.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum MailboxCheck {
     Requested {
         check_id: u64,
@@ -59,7 +73,7 @@ enum Subscription {
 
 impl Delivery {
     pub fn has_running_check(&self) -> bool {
-        self.running_check.is_some()
+        self.checks.running_check.is_some()
     }
 }
 
@@ -100,7 +114,7 @@ impl DevicesView<'_> {
     ) -> Result<(), StorageError> {
         if let Some(session) = self.state.connections.get_session(connection_id) {
             session.delivery.request_subscription(subscribe);
-            session.delivery.running_check = Some(MailboxCheck::Requested { check_id: 0 });
+            session.delivery.checks.running_check = Some(MailboxCheck::Requested { check_id: 0 });
         }
         self.complete_mailbox_check(connection_id)
     }
@@ -111,10 +125,10 @@ impl DevicesView<'_> {
         };
         if matches!(delivery.subscription, Subscription::None) {
             // The device sent it before it received `ResyncRequired`.
-        } else if delivery.running_check.is_some() {
-            delivery.next_check_id = Some(check_id);
+        } else if delivery.checks.running_check.is_some() {
+            delivery.checks.next_check_id = Some(check_id);
         } else {
-            delivery.running_check = Some(MailboxCheck::Requested { check_id });
+            delivery.checks.running_check = Some(MailboxCheck::Requested { check_id });
             let shard_id = *shard_id;
             self.shards.request_read_check(shard_id, ReadWaiter::Mailbox(connection_id));
         }
@@ -124,7 +138,7 @@ impl DevicesView<'_> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
         let shard = self.shards.get_shard_mut(session.shard_id);
         let delivery = &mut session.delivery;
-        let (check, next_check_id) = (delivery.running_check.take(), delivery.next_check_id.take());
+        let (check, next_check_id) = (delivery.checks.running_check.take(), delivery.checks.next_check_id.take());
         if let Some(MailboxCheck::Requested { check_id }) = check {
             if let Subscription::Requested(subscribe) = &delivery.subscription {
                 match shard.open_reader(
@@ -148,7 +162,7 @@ impl DevicesView<'_> {
                 }
             }
             let device = session.load_device(self.shards)?;
-            session.delivery.caught_up = Some(CaughtUp { sequence: device.mailbox.last_sequence(), check_id });
+            session.delivery.checks.caught_up = Some(CaughtUp { sequence: device.mailbox.last_sequence(), check_id });
             if device.push_token.is_some() {
                 self.context.output.effects.push_back(Effect::CancelWakeUp { device: session.device });
             }
@@ -260,8 +274,10 @@ impl DevicesView<'_> {
             return Ok(());
         }
         if let Some(caught_up) =
-            delivery.caught_up.take_if(|caught_up| caught_up.sequence <= delivery.delivered_sequence)
+            delivery.checks.caught_up.filter(|caught_up| caught_up.sequence <= delivery.delivered_sequence)
         {
+            delivery.checks.caught_up = None;
+            delivery.checks.free_if_empty();
             let caught_up = CaughtUp { sequence: delivery.delivered_sequence, ..caught_up };
             self.context.output.write_device_message(connection_id, server_message::Kind::CaughtUp(caught_up));
         }
@@ -269,7 +285,8 @@ impl DevicesView<'_> {
             _ if delivery.credit_bytes <= 0 => {}
             ReadStatus::Declined => drop(self.state.connections.schedule_write(connection_id)),
             ReadStatus::PageRequired { last_sequence } => {
-                let has_live_traffic = delivery.caught_up.is_none_or(|caught_up| caught_up.sequence < last_sequence);
+                let has_live_traffic =
+                    delivery.checks.caught_up.is_none_or(|caught_up| caught_up.sequence < last_sequence);
                 let (remaining_count, now) = (last_sequence - delivery.delivered_sequence, self.context.now.instant);
                 self.state.catch_up.request_page(connection_id, remaining_count, has_live_traffic, now);
             }
@@ -318,7 +335,7 @@ impl Delivery {
 
     fn cancel_subscription(&mut self) {
         self.subscription = Subscription::None;
-        self.running_check = self.running_check.map(|_| MailboxCheck::Cancelled);
-        (self.next_check_id, self.caught_up) = (None, None);
+        self.checks.running_check = self.checks.running_check.map(|_| MailboxCheck::Cancelled);
+        (self.checks.next_check_id, self.checks.caught_up) = (None, None);
     }
 }

@@ -151,7 +151,7 @@ impl DevicesView<'_> {
         }
         let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         connection.pending_request_count += 1;
-        check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
+        check_limit("unanswered request count", connection.pending_request_count as usize, MAX_PENDING_REQUEST_COUNT)?;
         let requester = Requester::Device { request_id: request.request_id };
         if is_key_replaced {
             // It must not use up the account's rate limits.

@@ -9,7 +9,7 @@ use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, SendAck, SendResult, ser
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::{AcceptSend, SendState, command};
 use ruvo_shard::{AnsweredSend, Outbox, Recipients};
-use ruvo_storage::StorageError;
+use ruvo_storage::{Sparse, SparseBox, StorageError};
 
 use super::DevicesView;
 use super::admission::{Admission, Reservation, Work};
@@ -38,14 +38,9 @@ const MAX_REDIRECTS_PER_TICK: usize = 1_024;
 /// One connection's sends.
 pub struct SendTracker {
     accepted_sequence: u64,
-    /// The submitted sends after `accepted_sequence`: the reservation of each, what its copies were charged, and its time.
-    unaccepted_sends: VecDeque<(Reservation, Usage, Instant)>,
-    /// The accepted sends that may still count for admission, by ascending sequence.
-    pending_sends: VecDeque<(u64, Reservation)>,
+    queues: SparseBox<SendQueues>,
     /// The sends after the submitted ones, which are in the node's [`SendQueue`].
     waiting_count: u32,
-    /// The first send that was refused or dropped for overload, and the turn that it and its successors keep.
-    kept_turn: Option<(u64, Instant)>,
     /// When the first unaccepted send arrived or was submitted, or its predecessor was accepted; `None` unless the timer
     /// knows of them.
     progressed_at: Option<Instant>,
@@ -56,12 +51,41 @@ pub struct SendTracker {
     uses_partial_acks: bool,
     /// The `accepted_sequence` of the last `SendAck`.
     reported_sequence: u64,
+    /// Whether results wait for the next tick, because a `SendAck` was full.
+    has_deferred_results: bool,
+}
+
+/// What a connection holds only while it has incomplete sends.
+#[derive(Default)]
+struct SendQueues {
+    /// The submitted sends after `accepted_sequence`: the reservation of each, what its copies were charged, and its time.
+    unaccepted_sends: VecDeque<(Reservation, Usage, Instant)>,
+    /// The accepted sends that may still count for admission, by ascending sequence.
+    pending_sends: VecDeque<(u64, Reservation)>,
+    /// The first send that was refused or dropped for overload, and the turn that it and its successors keep.
+    kept_turn: Option<(u64, Instant)>,
     /// The sends through `reported_sequence` that are complete, and were last reported as pending.
     completed_sequences: Vec<u64>,
     /// The sends that count as complete although the shard has yet to log that, in ascending order.
     answered_sequences: VecDeque<u64>,
-    /// Whether results wait for the next tick, because a `SendAck` was full.
-    has_deferred_results: bool,
+}
+
+impl Sparse for SendQueues {
+    const EMPTY: &Self = &Self {
+        unaccepted_sends: VecDeque::new(),
+        pending_sends: VecDeque::new(),
+        kept_turn: None,
+        completed_sequences: Vec::new(),
+        answered_sequences: VecDeque::new(),
+    };
+
+    fn is_empty(&self) -> bool {
+        self.unaccepted_sends.is_empty()
+            && self.pending_sends.is_empty()
+            && self.kept_turn.is_none()
+            && self.completed_sequences.is_empty()
+            && self.answered_sequences.is_empty()
+    }
 }
 
 impl SendTracker {
@@ -69,72 +93,71 @@ impl SendTracker {
     pub fn new(accepted_sequence: u64, uses_partial_acks: bool) -> Self {
         Self {
             accepted_sequence,
-            unaccepted_sends: VecDeque::new(),
-            pending_sends: VecDeque::new(),
+            queues: SparseBox::default(),
             waiting_count: 0,
-            kept_turn: None,
             progressed_at: None,
             awaits_retransmission: false,
             needs_ack: false,
             uses_partial_acks,
             reported_sequence: 0,
-            completed_sequences: Vec::new(),
-            answered_sequences: VecDeque::new(),
             has_deferred_results: false,
         }
     }
 
     /// Forgets the unaccepted sends, and frees what they hold. The accepted ones count until they complete or expire.
     pub fn release_sends(&mut self, connection_id: ConnectionId, admission: &mut Admission, queue: &mut SendQueue) {
-        for (reservation, ..) in self.unaccepted_sends.drain(..) {
+        for (reservation, ..) in self.queues.unaccepted_sends.drain(..) {
             admission.record_acceptance(reservation);
             admission.record_completion(reservation);
         }
         if std::mem::take(&mut self.waiting_count) > 0 {
             let turn = queue.remove_connection(connection_id);
-            self.kept_turn = turn.map(|turn| (self.accepted_sequence + 1, turn));
+            self.queues.kept_turn = turn.map(|turn| (self.accepted_sequence + 1, turn));
         }
     }
 
     fn record_acceptance(&mut self, sequence: u64, admission: &mut Admission) {
-        while self.pending_sends.pop_front_if(|(_, reservation)| admission.has_expired(*reservation)).is_some() {}
+        while self.queues.pending_sends.pop_front_if(|(_, reservation)| admission.has_expired(*reservation)).is_some() {
+        }
         for accepted_sequence in self.accepted_sequence + 1..=sequence {
-            let Some((reservation, ..)) = self.unaccepted_sends.pop_front() else { break };
+            let Some((reservation, ..)) = self.queues.unaccepted_sends.pop_front() else { break };
             admission.record_acceptance(reservation);
-            self.pending_sends.push_back((accepted_sequence, reservation));
+            self.queues.pending_sends.push_back((accepted_sequence, reservation));
         }
         self.accepted_sequence = sequence;
     }
 
     fn record_completion(&mut self, sequence: u64, admission: &mut Admission) {
-        if let Ok(index) = self.pending_sends.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
-            && let Some((_, reservation)) = self.pending_sends.remove(index)
+        if let Ok(index) = self.queues.pending_sends.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+            && let Some((_, reservation)) = self.queues.pending_sends.remove(index)
         {
             admission.record_completion(reservation);
         }
     }
 
     fn has_unaccepted_sends(&self) -> bool {
-        !self.unaccepted_sends.is_empty() || self.waiting_count > 0
+        !self.queues.unaccepted_sends.is_empty() || self.waiting_count > 0
     }
 
     fn schedule_ack(&mut self, completed_sequence: Option<u64>) {
         self.needs_ack = true;
-        self.completed_sequences.extend(completed_sequence.filter(|&sequence| sequence <= self.reported_sequence));
+        self.queues
+            .completed_sequences
+            .extend(completed_sequence.filter(|&sequence| sequence <= self.reported_sequence));
     }
 
     /// Builds the next `SendAck`, with the results of the sends that it is the first to show as complete. It shows
     /// a send whose result does not fit as pending.
     fn build_ack(&mut self, sends: &SendState) -> SendAck {
         let reported_sequence = std::mem::replace(&mut self.reported_sequence, sends.accepted_sequence);
-        let mut completed_sequences = std::mem::take(&mut self.completed_sequences);
+        let mut completed_sequences = std::mem::take(&mut self.queues.completed_sequences);
         completed_sequences.sort_unstable();
         let is_new = |sequence| sequence > reported_sequence || completed_sequences.binary_search(&sequence).is_ok();
         let is_partial = self.uses_partial_acks
             && (self.has_deferred_results
                 || sends.pending_sequences.first().is_some_and(|&first| first <= reported_sequence));
         let mut free_bytes = if self.has_deferred_results { 0 } else { RESULT_PAGE_BYTES };
-        let deferred_sequences = &mut self.completed_sequences;
+        let SendQueues { completed_sequences: deferred_sequences, answered_sequences, .. } = &mut *self.queues;
         let includes_result = |result: &SendResult| {
             if !is_new(result.send_sequence) {
                 false
@@ -147,18 +170,19 @@ impl SendTracker {
             }
         };
         let mut ack = sends.build_ack(if is_partial { reported_sequence } else { 0 }, includes_result);
-        ack.pending_sequences.retain(|sequence| self.answered_sequences.binary_search(sequence).is_err());
+        ack.pending_sequences.retain(|sequence| answered_sequences.binary_search(sequence).is_err());
         if !deferred_sequences.is_empty() {
             self.has_deferred_results = true;
             ack.pending_sequences.extend(deferred_sequences.iter().filter(|&&it| it > ack.omitted_sequence));
             ack.pending_sequences.sort();
             completed_sequences.retain(|sequence| deferred_sequences.binary_search(sequence).is_err());
         }
+        self.queues.free_if_empty();
         if is_partial { SendAck { completed_sequences, ..ack } } else { ack }
     }
 
     fn next_submitted_sequence(&self) -> u64 {
-        self.accepted_sequence + self.unaccepted_sends.len() as u64 + 1
+        self.accepted_sequence + self.queues.unaccepted_sends.len() as u64 + 1
     }
 
     fn next_sequence(&self) -> u64 {
@@ -214,14 +238,14 @@ impl DevicesView<'_> {
         if tracker.waiting_count == 0 && !queue.has_waiting_sends(lane) && self.state.admission.has_capacity(lane) {
             return Ok(self.submit_send(connection_id, send, work)?);
         }
-        let kept_turn = tracker.kept_turn.filter(|&(sequence, _)| sequence <= send_sequence);
+        let kept_turn = tracker.queues.kept_turn.filter(|&(sequence, _)| sequence <= send_sequence);
         match queue.push(connection_id, shard_id, &send, work, kept_turn.map_or(now, |(_, turn)| turn)) {
             Ok(()) => {
                 tracker.waiting_count += 1;
                 self.context.counters.queued_send_count += 1;
             }
             Err(retry_delay) => {
-                tracker.kept_turn.get_or_insert((send_sequence, now));
+                tracker.queues.kept_turn.get_or_insert((send_sequence, now));
                 let refusal = build_overload_error("too many sends wait for admission");
                 self.refuse_next_send(connection_id, refusal.with_retry_delay(retry_delay));
             }
@@ -300,13 +324,13 @@ impl DevicesView<'_> {
             self.refuse_next_send(connection_id, refusal);
             return Ok(());
         }
-        tracker.kept_turn.take_if(|&mut (sequence, _)| sequence <= command.send_sequence);
-        if tracker.unaccepted_sends.is_empty() {
+        tracker.queues.kept_turn.take_if(|&mut (sequence, _)| sequence <= command.send_sequence);
+        if tracker.queues.unaccepted_sends.is_empty() {
             tracker.progressed_at = Some(self.context.now.instant);
         }
         let reservation = self.state.admission.reserve(work.select_lane(shard_id), work, size);
         let fan_out = Usage::build_fan_out(recipient_count, command.body.len());
-        tracker.unaccepted_sends.push_back((reservation, fan_out, self.context.now.instant));
+        tracker.queues.unaccepted_sends.push_back((reservation, fan_out, self.context.now.instant));
         self.shards.submit_command(
             self.shards.get_replica(shard_id).get_route_key(),
             command::Kind::AcceptSend(command),
@@ -329,7 +353,7 @@ impl DevicesView<'_> {
         let Some(connection_id) = self.state.registry.find_connection(shard_id, device) else { return };
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
         let tracker = &mut session.sends;
-        if let Some(&(.., submitted_at)) = tracker.unaccepted_sends.front() {
+        if let Some(&(.., submitted_at)) = tracker.queues.unaccepted_sends.front() {
             self.state.catch_up.record_commit_time(self.context.now.instant - submitted_at, self.context.now.instant);
         }
         // The waiting sends that an earlier submission has overtaken, such as that of the device's previous connection.
@@ -351,7 +375,7 @@ impl DevicesView<'_> {
             self.context.counters.refused_send_count += 1;
             // The shard also drops the later sends. Each stays charged for its log entry, which bounds the retries.
             let session = self.state.connections.get_session(connection_id);
-            for &(_, fan_out, _) in session.iter().flat_map(|session| &session.sends.unaccepted_sends) {
+            for &(_, fan_out, _) in session.iter().flat_map(|session| &session.sends.queues.unaccepted_sends) {
                 self.state.rate_limiter.refund_account(device.account_id, fan_out);
             }
             self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
@@ -368,7 +392,7 @@ impl DevicesView<'_> {
         if session.incarnation != incarnation || !send.is_complete(&session.load_device(self.shards)?.sends) {
             return Ok(false);
         }
-        let answered_sequences = &mut session.sends.answered_sequences;
+        let answered_sequences = &mut session.sends.queues.answered_sequences;
         if let Err(index) = answered_sequences.binary_search(&send_sequence) {
             answered_sequences.insert(index, send_sequence);
             self.schedule_send_ack(shard_id, device, Some(send_sequence));
@@ -380,8 +404,11 @@ impl DevicesView<'_> {
     pub fn handle_send_completed(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
         let connection_id = self.state.registry.find_connection(shard_id, device);
         let Some(session) = connection_id.and_then(|id| self.state.connections.get_session(id)) else { return };
-        match session.sends.answered_sequences.binary_search(&send_sequence) {
-            Ok(index) => _ = session.sends.answered_sequences.remove(index),
+        match session.sends.queues.answered_sequences.binary_search(&send_sequence) {
+            Ok(index) => {
+                session.sends.queues.answered_sequences.remove(index);
+                session.sends.queues.free_if_empty();
+            }
             Err(_) => self.schedule_send_ack(shard_id, device, Some(send_sequence)),
         }
     }
@@ -445,7 +472,7 @@ impl DevicesView<'_> {
     /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
     pub(super) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
-        if !session.sends.unaccepted_sends.is_empty() || (session.sends.waiting_count > 0 && refusal.is_some()) {
+        if !session.sends.queues.unaccepted_sends.is_empty() || (session.sends.waiting_count > 0 && refusal.is_some()) {
             session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
             let message = session.sends.request_retransmission(refusal);
             self.state.connections.queue_message(connection_id, message);
@@ -471,7 +498,7 @@ impl DevicesView<'_> {
                     redirect_count += 1;
                     self.redirect_connection(connection_id, shard_id, true);
                 }
-            } else if session.sends.unaccepted_sends.is_empty() {
+            } else if session.sends.queues.unaccepted_sends.is_empty() {
                 if stall >= MAX_ADMISSION_WAIT {
                     self.context.counters.refused_send_count += 1;
                     let refusal = build_overload_error("the send has waited too long for admission");

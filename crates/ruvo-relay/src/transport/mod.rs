@@ -1,6 +1,7 @@
 //! All sockets of a node, as events and commands. Nothing here depends on the node's state.
 
 mod counters;
+mod cpu_meter;
 mod device;
 mod listener;
 mod pacer;
@@ -21,6 +22,7 @@ use mio::Token;
 
 use self::counters::SharedCounters;
 pub use self::counters::TransportCounters;
+use self::cpu_meter::CpuMeter;
 pub use self::device::{DeviceCommand, DeviceEvent, DeviceEvents, MAX_SERVER_COUNT, MIN_BUFFERED_BYTES};
 use self::device::{Devices, MAX_SOCKET_COUNT};
 pub use self::listener::bind_listener;
@@ -42,6 +44,7 @@ pub struct Transport {
     pub devices: Devices,
     pub peers: PeerDriver,
     counters: SharedCounters,
+    cpu_meter: CpuMeter,
 }
 
 /// The input of one round.
@@ -62,7 +65,7 @@ impl Transport {
         let devices = Devices::new(device_listener, settings.devices, settings.max_flush_interval, &poller)?;
         let peers = Peers::new(peer_listener, settings.peers, &poller)?;
         let peers = PeerDriver::new(peers, settings.peer_thread_count > 0, &poller)?;
-        Ok(Self { poller, devices, peers, counters })
+        Ok(Self { poller, devices, peers, counters, cpu_meter: CpuMeter::default() })
     }
 
     pub fn load_counters(&self) -> TransportCounters {
@@ -78,8 +81,9 @@ impl Transport {
 
     /// Returns the time until which [`Self::receive`] with `deadline` lets input accumulate.
     pub fn end_round(&mut self, deadline: Option<Instant>) -> Instant {
-        self.peers.record_busy_share(self.poller.busy_share());
-        self.poller.end_round(self.find_deadline(deadline), Instant::now())
+        let now = Instant::now();
+        self.cpu_meter.poll_share(now).into_iter().for_each(|share| self.peers.record_busy_share(share));
+        self.poller.end_round(self.find_deadline(deadline), now)
     }
 
     /// Waits for input, for a message on one of the poller's channels or until `deadline`, and appends to `events`.

@@ -25,10 +25,6 @@ impl RoundPacer {
         Self { max_interval, round_start: now, busy_time: None, busy_share: 0.0 }
     }
 
-    pub fn busy_share(&self) -> f64 {
-        self.busy_share
-    }
-
     pub fn start_round(&mut self, now: Instant) {
         let period = now - std::mem::replace(&mut self.round_start, now);
         let busy_time = AVERAGING_TIME.mul_f64(self.busy_share) + self.busy_time.take().unwrap_or_default();

@@ -95,11 +95,6 @@ impl Poller {
         PollerWaker(self.notifier.clone())
     }
 
-    /// The recent share of time that the thread has not spent in [`Self::wait`], from 0 to 1.
-    pub fn busy_share(&self) -> f64 {
-        self.pacer.busy_share()
-    }
-
     /// Creates an urgent channel to this thread, which must empty it after each [`Self::wait`]. Its users bound it.
     pub fn create_channel<T>(&self) -> (WakingSender<T>, mpsc::Receiver<T>) {
         let (sender, receiver) = mpsc::channel();

@@ -7,6 +7,7 @@ use ruvo_node::ConnectionId;
 use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
 use ruvo_protocol::wire::{self, ErrorCode};
 use ruvo_protocol::{HEARTBEAT_FRAGMENT, MAX_FRAGMENT_BYTES, split_frame};
+use ruvo_storage::SparseBox;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use super::upgrade::{Upgrade, accept_upgrade};
@@ -42,8 +43,8 @@ pub struct Connection {
     login_input_bytes: Option<u32>,
     /// While a message is incomplete, its first input or its last heartbeat.
     heartbeat_at: Option<Instant>,
-    /// Why the transport refused the connection, for the log.
-    pub rejection: Option<String>,
+    /// Why the transport refused the connection, for the log. It is empty otherwise.
+    pub rejection: SparseBox<String>,
     pub permit: SocketPermit,
 }
 
@@ -87,7 +88,7 @@ impl Connection {
             uses_fragments: false,
             login_input_bytes: Some(0),
             heartbeat_at: None,
-            rejection: None,
+            rejection: SparseBox::default(),
             permit,
         }
     }
@@ -171,7 +172,7 @@ impl Connection {
             Err(StreamError::Closed | StreamError::Socket(_)) => self.abort(events),
             Err(error) => {
                 // The stream's output ends with the TLS alert, after which nothing may be encrypted.
-                self.rejection = Some(error.to_string());
+                *self.rejection = error.to_string();
                 self.plaintext_output = Vec::new();
                 self.end_session(Phase::Draining, events);
             }
@@ -214,7 +215,7 @@ impl Connection {
                 }
                 Err(error) => {
                     self.plaintext_output = error.build_response();
-                    self.rejection = Some(error.to_string());
+                    *self.rejection = error.to_string();
                     return self.end_session(Phase::Closing, events);
                 }
             }
@@ -255,7 +256,7 @@ impl Connection {
         let kind = Some(wire::server_message::Kind::Error(wire::Error::new(error_code, reason.clone())));
         self.queue_frame(&wire::ServerFrame { messages: vec![wire::ServerMessage { kind }] }.encode_to_vec());
         append_close_frame(&mut self.plaintext_output, close_code, &reason);
-        self.rejection = Some(reason);
+        *self.rejection = reason;
         self.end_session(Phase::Closing, events);
     }
 
@@ -294,7 +295,7 @@ impl Connection {
 
     /// Like [`Self::abort`], for a limit or a timeout that `reason` names.
     pub fn evict(&mut self, reason: &str, events: &mut DeviceEvents) {
-        self.rejection = Some(reason.to_owned());
+        *self.rejection = reason.to_owned();
         self.abort(events);
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
@@ -88,10 +88,11 @@ pub struct DeviceServer {
     pub events: DeviceEvents,
 }
 
-/// A connection and its membership in the server's queues and totals.
+/// A connection and its membership in the server's queues and totals. The allocator's size class after 384 bytes is 448.
 struct Slot {
     connection: Connection,
-    client_address: SocketAddr,
+    /// The address and the port, which take 12 bytes less than a [`SocketAddr`].
+    client_address: (IpAddr, u16),
     has_read: bool,
     is_read_queued: bool,
     is_flush_queued: bool,
@@ -232,7 +233,7 @@ impl DeviceServer {
         let connection_id = ConnectionId(prefix << SLOT_BITS | slot_index as u64);
         entry.insert(Box::new(Slot {
             connection: Connection::new(connection_id, stream, permit),
-            client_address,
+            client_address: (client_address.ip(), client_address.port()),
             has_read: false,
             is_read_queued: false,
             is_flush_queued: false,
@@ -366,8 +367,9 @@ impl DeviceServer {
     fn schedule_connection(&mut self, slot_index: usize) {
         let slot = &mut *self.slots[slot_index];
         let connection = &mut slot.connection;
-        if let Some(reason) = connection.rejection.take() {
-            tracing::debug!(connection_id = connection.id.0, client_address = %slot.client_address, reason, "rejected a device connection");
+        let reason = connection.rejection.take();
+        if !reason.is_empty() {
+            tracing::debug!(connection_id = connection.id.0, client_address = %SocketAddr::from(slot.client_address), reason, "rejected a device connection");
             self.settings.counters.device_rejection_count.add(1);
         }
         self.buffered_bytes -= slot.buffered_bytes;

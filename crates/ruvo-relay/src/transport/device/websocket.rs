@@ -6,6 +6,7 @@
 use std::io::Cursor;
 
 use bytes::Bytes;
+use ruvo_storage::SparseBox;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
@@ -16,12 +17,12 @@ const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
 pub struct MessageDecoder {
     /// The limit for messages that start after it is set.
     pub max_message_bytes: usize,
-    partial_header: Vec<u8>,
+    partial_header: SparseBox<Vec<u8>>,
     /// The frame whose payload is arriving.
     frame: Option<PartialFrame>,
     /// The binary message whose final frame has not ended.
     message: Option<Vec<u8>>,
-    control_payload: Vec<u8>,
+    control_payload: SparseBox<Vec<u8>>,
 }
 
 struct PartialFrame {
@@ -68,7 +69,13 @@ pub enum FrameError {
 
 impl MessageDecoder {
     pub fn new(max_message_bytes: usize) -> Self {
-        Self { max_message_bytes, partial_header: Vec::new(), frame: None, message: None, control_payload: Vec::new() }
+        Self {
+            max_message_bytes,
+            partial_header: SparseBox::default(),
+            frame: None,
+            message: None,
+            control_payload: SparseBox::default(),
+        }
     }
 
     /// The size of the incomplete message.
@@ -89,14 +96,14 @@ impl MessageDecoder {
             let (masked_bytes, remainder) = input.split_at(frame.remaining_bytes.min(input.len()));
             *input = remainder;
             let payload =
-                if frame.control.is_some() { &mut self.control_payload } else { self.message.get_or_insert_default() };
+                if frame.control.is_some() { &mut *self.control_payload } else { self.message.get_or_insert_default() };
             append_unmasked(payload, masked_bytes, &mut frame.mask);
             frame.remaining_bytes -= masked_bytes.len();
             if frame.remaining_bytes > 0 {
                 self.frame = Some(frame);
                 return Ok(None);
             }
-            let control_payload = std::mem::take(&mut self.control_payload);
+            let control_payload = self.control_payload.take();
             return Ok(match frame.control {
                 Some(Control::Ping) => Some(Message::Ping(control_payload)),
                 Some(Control::Close) => Some(validate_close_payload(&control_payload).map(|()| Message::Close)?),
@@ -111,6 +118,9 @@ impl MessageDecoder {
     }
 
     fn decode_header(&mut self, input: &mut &[u8]) -> Result<Option<(FrameHeader, u64)>, FrameError> {
+        if input.is_empty() {
+            return Ok(None);
+        }
         let mut header_bytes = [0; MAX_HEADER_BYTES];
         let retained_count = self.partial_header.len();
         let total_count = MAX_HEADER_BYTES.min(retained_count + input.len());
@@ -120,7 +130,7 @@ impl MessageDecoder {
         let header = FrameHeader::parse(&mut cursor)?;
         if header.is_some() {
             *input = &input[cursor.position() as usize - retained_count..];
-            self.partial_header.clear();
+            self.partial_header = SparseBox::default();
         } else {
             self.partial_header.extend_from_slice(std::mem::take(input));
         }

@@ -20,10 +20,10 @@ use super::{PeerEvent, PeerEvents, Peers};
 use crate::threads::spawn_thread;
 use crate::transport::poller::{FULL_QUEUE_RETRY_DELAY, INPUT_LEAD_TIME, Poller, PollerWaker, Registries};
 
-/// The links are lent when the node's thread is busy for this share of its time.
-const MIN_LENDING_BUSY_SHARE: f64 = 0.4;
+/// The links are lent when the node's thread uses this share of a core.
+const MIN_LENDING_BUSY_SHARE: f64 = 0.35;
 /// They are recalled when it has stayed below this share for [`RECALL_DELAY`].
-const MIN_RETAINING_BUSY_SHARE: f64 = 0.2;
+const MIN_RETAINING_BUSY_SHARE: f64 = 0.15;
 const RECALL_DELAY: Duration = Duration::from_secs(2);
 /// A thread has stalled if it has not taken its queue for this long. It is far below Raft's election timeout.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -157,7 +157,7 @@ impl PeerDriver {
         }
     }
 
-    /// Lends the links, or keeps them lent, if the node's thread is busy enough. Call it at the end of each round.
+    /// Lends the links, or keeps them lent, if the node's thread is busy enough. Call it at the end of a round.
     pub fn record_busy_share(&mut self, busy_share: f64) {
         if busy_share >= MIN_RETAINING_BUSY_SHARE {
             self.last_busy_at = self.last_read_at;
