@@ -96,6 +96,11 @@ impl GroupLog {
         &self.roster
     }
 
+    /// The number of accounts that are or were members.
+    pub fn count_accounts(&self) -> usize {
+        self.member_terms.len()
+    }
+
     /// A measure of the memory that the log takes.
     pub fn compute_weight(&self) -> usize {
         self.list_logs().map(|log| log.entries.len() + log.member_terms.len()).sum()
@@ -136,7 +141,11 @@ impl GroupLog {
     /// Returns the accounts that are members in all views of `audience`, ascending, or `None` if a view is unknown.
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
         let views = self.resolve_audience(audience)?;
-        let mut account_ids = Vec::from_iter(views.first().map_or(self, |view| view.log).member_terms.keys().copied());
+        let (log, version) = views.first().map_or((self, 0), |view| (view.log, view.version));
+        let mut account_ids: Vec<_> = match version == log.version() {
+            true => log.roster.list_members().collect(),
+            false => log.member_terms.keys().copied().collect(),
+        };
         account_ids
             .extend(views.first().iter().flat_map(|it| &it.accounts).filter_map(|id| id.find_included_account()));
         account_ids.sort();

@@ -12,7 +12,7 @@ use ruvo_protocol::wire::{
 use super::Device;
 use super::context::Context;
 use super::parse_ids;
-use super::sync::{HistorySync, list_distant_members};
+use super::sync::{HistorySync, list_close_accounts, list_distant_members};
 use super::uplink::{Purpose, Uplink};
 use crate::Result;
 use crate::crypto::sealing::{seal_message, unseal_message};
@@ -80,20 +80,14 @@ impl RecordUpdate {
         self.correspondent_version = context.correspondent_version;
         let last_record: Vec<u8> =
             context.store.load_state::<String>(STATE_NAME)?.and_then(|it| hex::decode(it).ok()).unwrap_or_default();
-        let (ids, mut account_ids) = match &context.unrecorded_ids {
+        let mut account_ids = match context.unrecorded_ids.clone() {
             // Another device's concurrent write or a restore of the relay may have removed an account.
             Some(ids) if self.gap_opened_at.is_none() && includes_record(&key, sealed_record, &last_record) => {
-                (Vec::from_iter(ids.iter().copied()), BTreeSet::new())
+                list_close_accounts(context, &Vec::from_iter(ids))?
             }
-            _ => {
-                (context.list_shared_conversations(context.account_id())?, context.store.gaps().list_correspondents()?)
-            }
+            _ => list_recorded_accounts(context)?,
         };
-        account_ids.extend(context.history.run(&context.store, |history| history.list_correspondents_in(&ids))?);
-        // An account may have been added and have left between two updates of the record.
-        account_ids.extend(context.history.run(&context.store, |history| history.list_former_authors(&ids))?);
-        let distant_ids = list_distant_members(context, &ids)?;
-        account_ids.retain(|account_id| *account_id != context.account_id() && !distant_ids.contains(account_id));
+        account_ids.remove(&context.account_id());
         let new_record = extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0);
         let complete_record = new_record.as_deref().unwrap_or(sealed_record);
         if complete_record != last_record {
@@ -128,6 +122,17 @@ impl Device {
             RecoverySecret::delete(&device.context.store)
         })
     }
+}
+
+/// Returns all correspondents that are not distant.
+fn list_recorded_accounts(context: &mut Context) -> Result<BTreeSet<AccountId>> {
+    let ids = context.list_shared_conversations(context.account_id())?;
+    let mut account_ids = list_close_accounts(context, &ids)?;
+    let asked_ids = &context.store.gaps().list_correspondents()? - &account_ids;
+    if !asked_ids.is_empty() {
+        account_ids.extend(&asked_ids - &list_distant_members(context, &ids)?);
+    }
+    Ok(account_ids)
 }
 
 /// Returns `sealed_record` with `account_ids` and `has_unknown_senders` added, or `None` if that changes nothing.

@@ -232,6 +232,11 @@ impl History<'_> {
             .map_or_else(|| membership.has_role(account_id, Role::Member), |it| it.was_added(account_id)))
     }
 
+    /// Returns the number of present and former members in the log of the conversation `id`, or 0 if it has none.
+    pub fn count_logged_accounts(&mut self, id: ConversationId) -> Result<usize, HistoryError> {
+        Ok(if self.has_group_log(id)? { self.load_group_log(id)?.count_accounts() } else { 0 })
+    }
+
     /// If `id` is a logged group without any operation, returns the account that has last added the local one.
     pub fn find_adder_of_empty_group(&mut self, id: ConversationId) -> Result<Option<AccountId>, HistoryError> {
         if !self.has_group_log(id)? || !self.store.list_streams(id, None)?.is_empty() {

@@ -106,3 +106,25 @@ fn restored_member_asks_its_correspondents_at_once_and_other_members_a_few_at_a_
     (0..2).for_each(|_| run_sync_rounds(&[&restored, &friend, &admin]));
     assert_eq!(restored.list_gaps().unwrap(), []);
 }
+
+#[test]
+fn turnover_of_a_small_group_stops_extending_the_recovery_record_and_a_recovery_finds_its_members() {
+    let cluster = TestCluster::start();
+    let ((admin, recovery_key), member) =
+        (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+    let id = create_group(&admin, &[], 0);
+    let replace_members = |account_ids: Vec<AccountId>| {
+        admin.publish(id, Change::AddMembers(account_ids.clone()));
+        admin.publish(id, Change::RemoveMembers(account_ids));
+        query_numbers(&admin, "SELECT length(value) FROM state WHERE name = 'complete_recovery_record'")
+    };
+    let mut account_ids = invent_accounts(60);
+    let record_lengths = [(); 3].map(|()| replace_members(account_ids.by_ref().take(20).collect()));
+    assert!(record_lengths[0].len() == 1 && record_lengths[2] == record_lengths[0], "{record_lengths:?}");
+
+    admin.publish(id, Change::AddMembers(vec![member.account_id()]));
+    admin.send(id, "text");
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&recovered, &member]);
+    assert_converged(&[&recovered, &member], id, &["text"]);
+}

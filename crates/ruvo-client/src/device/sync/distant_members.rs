@@ -1,18 +1,18 @@
-//! Limits what the thousands of members of a large logged group cost a device that has a gap of unknown authors.
+//! Limits what the thousands of present and former members of a logged group cost a device that has a gap of unknown authors.
 //!
-//! An account is *distant* if it is no admin of such a group, and shares nothing else with the own account. The group's log
+//! An account is *distant* if it is no admin of a group whose log has had more than 32 accounts, and shares nothing else with the own account. The group's log
 //! lists it, so the recovery record does not, and other members supply its messages. Only the account itself can rule out
 //! anything else, so it is still asked, but a few at a time.
 
 use std::collections::BTreeSet;
 
-use ruvo_history::ConversationId;
+use ruvo_history::{ConversationId, History, HistoryError};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use super::RETRY_INTERVAL_MS;
 use crate::Result;
 use crate::device::context::Context;
-use crate::device::gap_state::{compute_past_time, is_small_group, list_suppliers};
+use crate::device::gap_state::{MAX_SMALL_GROUP_MEMBER_COUNT, compute_past_time};
 use crate::store::tables::sync_peers::Peers;
 
 /// The distant accounts that are first asked about a gap between two periodic reviews, and those that are asked again.
@@ -63,21 +63,41 @@ impl DistantRequests {
 /// Returns the accounts that are distant as far as the conversations `ids` show.
 /// One that the relay or the recovery record has named may have started another conversation.
 pub fn list_distant_members(context: &mut Context, ids: &[ConversationId]) -> Result<BTreeSet<AccountId>> {
-    let (mut member_ids, mut close_ids) = (BTreeSet::new(), BTreeSet::from([context.account_id()]));
+    let mut member_ids = BTreeSet::new();
     context.history.run(&context.store, |history| {
         for &id in ids {
-            let members = history.list_known_members(id)?;
-            if !is_small_group(&members) && history.has_group_log(id)? {
+            if has_distant_members(history, id)? {
                 member_ids.extend(history.list_authors(id)?);
-                close_ids.extend(list_suppliers(&members));
-            } else {
-                close_ids.extend(history.list_authors(id)?);
             }
         }
         Ok(())
     })?;
-    if !member_ids.is_empty() {
-        close_ids.extend(context.store.gaps().list_named_correspondents()?);
+    if member_ids.is_empty() {
+        return Ok(member_ids);
     }
+    let mut close_ids = list_close_accounts(context, ids)?;
+    close_ids.extend(context.store.gaps().list_named_correspondents()?.into_iter().chain([context.account_id()]));
     Ok(&member_ids - &close_ids)
+}
+
+/// Returns the correspondents in the conversations `ids` that are not distant there. Its cost does not grow with a log.
+pub fn list_close_accounts(context: &mut Context, ids: &[ConversationId]) -> Result<BTreeSet<AccountId>> {
+    context.history.run(&context.store, |history| {
+        let mut account_ids = BTreeSet::new();
+        for &id in ids {
+            if has_distant_members(history, id)? {
+                let admins = history.list_known_members(id)?.into_iter().filter(|member| member.is_admin);
+                account_ids.extend(admins.map(|admin| admin.account_id));
+            } else {
+                account_ids.extend(history.list_authors(id)?);
+                // An account may have been added and have left between two updates of the recovery record.
+                account_ids.extend(history.list_former_authors(id)?);
+            }
+        }
+        Ok(account_ids)
+    })
+}
+
+fn has_distant_members(history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
+    Ok(history.count_logged_accounts(id)? > MAX_SMALL_GROUP_MEMBER_COUNT)
 }

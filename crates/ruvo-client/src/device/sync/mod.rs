@@ -57,7 +57,7 @@ mod unconfirmed;
 use std::collections::BTreeSet;
 
 pub(super) use cutoffs::list_cutoff_parts;
-pub(super) use distant_members::list_distant_members;
+pub(super) use distant_members::{list_close_accounts, list_distant_members};
 pub(super) use erased_writes::{build_erasure_batches, store_erased_writes};
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
