@@ -39,10 +39,14 @@ const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
 const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
 /// A node with this delay gets no optional traffic, such as a repetition or a further copy of entries.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+/// A leader with this mean delay needs its peers to take back what they have shed.
+const MIN_RELIEF_DELAY: Duration = Duration::from_millis(20);
 /// A node with slow links withdraws within this time after a transfer of its leadership has timed out.
 const FAILED_TRANSFER_TICKS: u32 = 10;
 /// A degraded node gives a peer one leadership in this many ticks, so that the next one follows that peer's new delay.
 const HANDOVER_INTERVAL_TICKS: u32 = 3;
+/// A node with at most this many leaderships hands over only one in that time, since one is much of its load.
+const MAX_SERIAL_HANDOVER_COUNT: usize = 4;
 /// The time constants of the mean disk latency that a node reports.
 const DISK_RISE_TICKS: u32 = 4;
 const DISK_DECAY_TICKS: u32 = 32;
@@ -78,6 +82,9 @@ pub(crate) struct FitnessReport {
     /// The highest delay of its links in the last seconds.
     #[prost(uint32, tag = "10")]
     pub peak_link_delay_ms: u32,
+    /// Whether it leads a shard although it is slow.
+    #[prost(bool, tag = "11")]
+    pub needs_relief: bool,
 }
 
 /// Whether a node gives or takes load.
@@ -115,6 +122,10 @@ pub struct DeviceLoad {
     pub is_nearly_idle: bool,
     /// Whether devices that exceed the node's share have yet to be asked to move.
     pub has_pending_moves: bool,
+    /// The shards that it leads.
+    pub leader_count: usize,
+    /// The time in which its devices' traffic costs as much as moving all of them.
+    pub payback_time: Duration,
 }
 
 #[derive(Default)]
@@ -129,6 +140,8 @@ pub(crate) struct Fitness {
     pub link_delays: LinkDelays,
     /// Of the last tick.
     pub last_loop_delay: Duration,
+    /// Whether at least a quarter of the fit peers could take load in the last tick.
+    pub has_peers_with_room: bool,
     mean_disk_latency: Duration,
     peak_link_delay: Duration,
     /// The ticks for which a failed transfer of a leadership shows that the links are full.
@@ -194,12 +207,17 @@ impl Fitness {
 
     /// Whether the replica of `shard` leads only while no better one can.
     pub fn avoids_leadership(&self, shard: ShardId) -> bool {
-        self.damaged_shards.contains(&shard) || self.share.degradation_reason().is_some()
+        self.damaged_shards.contains(&shard) || self.share.avoids_leadership()
     }
 
-    /// Whether `node` may get a leadership of this node now.
+    /// Whether `node` may get a leadership of this node now. A node that keeps up again keeps its remaining ones.
     pub fn permits_handover(&self, node: NodeId) -> bool {
-        !self.handover_wait_ticks.contains_key(&node)
+        let is_gradual = self.share.degradation_reason() == Some(WithdrawalReason::SlowCpu) && self.share.value() > 0.0;
+        match is_gradual {
+            true if !self.share.is_shedding() => false,
+            true if self.devices.leader_count <= MAX_SERIAL_HANDOVER_COUNT => self.handover_wait_ticks.is_empty(),
+            _ => !self.handover_wait_ticks.contains_key(&node),
+        }
     }
 
     pub fn record_failed_transfer(&mut self) {
@@ -227,6 +245,7 @@ impl Fitness {
             uptime_ms: None,
             typical_delay_us: self.share.typical_delay().as_micros() as u32,
             peak_link_delay_ms: convert_to_ms(self.peak_link_delay),
+            needs_relief: self.devices.leader_count > 0 && self.share.mean_delay() >= MIN_RELIEF_DELAY,
         }
     }
 
@@ -240,6 +259,8 @@ impl Fitness {
         });
         self.last_loop_delay = self.loop_delay.take_sample(elapsed);
         let fit_peers = peer_reports.iter().filter(|report| report.withdrawal_reason.is_none());
+        let room_count = fit_peers.clone().filter(|report| report.delay() < MAX_DELAY).count();
+        self.has_peers_with_room = room_count > 0 && 4 * room_count >= fit_peers.clone().count();
         let median_delay = compute_median(fit_peers.map(FitnessReport::delay));
         let is_blocking = self.loop_delay.take_max_stall() >= MIN_BLOCKING_STALL;
         // A peer that reports the greatest delay may stall as well.
@@ -302,6 +323,7 @@ impl Fitness {
             median_delay: median_delay.unwrap_or_default(),
             typical_delay: compute_median(typical_delays).unwrap_or_default(),
             is_any_shedding: peer_reports.iter().any(|report| report.find_load_state() == Some(LoadState::Slow)),
+            needs_relief: peer_reports.iter().any(|report| report.needs_relief),
         };
         self.share.update(sample, receivers, peers, elapsed, now);
     }

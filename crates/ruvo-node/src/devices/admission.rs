@@ -55,6 +55,11 @@ const ALLOWANCE_RECOVERY_TIME: Duration = Duration::from_secs(8);
 /// A window grows by the work that waits before it, divided by this. Lanes that share a bottleneck then complete work in
 /// proportion to their queues, so their sends wait equally long.
 const QUEUE_DIVISOR: f64 = 50.0;
+/// The least budget of a node whose peers have room. A slow machine exceeds the usual one with any window, since most of its
+/// work is other nodes' forwards and entries, so its windows would shrink to the minimum. See `journal/slow-machines.md`.
+const SLOW_NODE_BUDGET: Duration = Duration::from_millis(800);
+/// That budget does not apply to a lane with more waiting work per connection, whose bulk senders would delay the others by it.
+const MAX_ORDINARY_QUEUED_WORK: u64 = 256;
 /// A window is at least this fraction of the full allowance, so that a shard without completions can start again.
 const MIN_WINDOW_FRACTION: f64 = 1.0 / 32.0;
 
@@ -79,6 +84,13 @@ impl Work {
     pub fn select_lane(self, shard_id: ShardId) -> Lane {
         if self.0 >= MIN_LARGE_WORK { Lane::Large } else { Lane::Small(shard_id) }
     }
+}
+
+/// What waits before a lane's window.
+#[derive(Clone, Copy, Default)]
+pub struct QueuedSends {
+    pub work: u64,
+    pub connection_count: usize,
 }
 
 /// What an admitted send holds of its lane's window.
@@ -225,13 +237,22 @@ impl Admission {
     }
 
     /// Adapts the windows. Call it at every tick.
-    pub fn update_windows(&mut self, loop_delay: Duration, get_queued_work: impl Fn(Lane) -> u64, now: Instant) {
+    pub fn update_windows(
+        &mut self,
+        loop_delay: Duration,
+        has_peers_with_room: bool,
+        get_queued_sends: impl Fn(Lane) -> QueuedSends,
+        now: Instant,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
-        self.update_large_rate(loop_delay, get_queued_work(Lane::Large), elapsed);
+        self.update_large_rate(loop_delay, get_queued_sends(Lane::Large).work, elapsed);
         self.windows.retain(|&lane, window| {
-            window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
-            window.target += (get_queued_work(lane) as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
+            let QueuedSends { work: queued_work, connection_count } = get_queued_sends(lane);
+            let has_bulk_senders = queued_work > connection_count as u64 * MAX_ORDINARY_QUEUED_WORK;
+            let min_budget = if has_peers_with_room && !has_bulk_senders { SLOW_NODE_BUDGET } else { Duration::ZERO };
+            window.update_target(loop_delay, min_budget, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
+            window.target += (queued_work as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
             // Accepted sends of a node that is not saturated wait for another shard, which may have just failed.
             let work = if self.is_saturated { window.count_work() } else { window.unaccepted_work as f64 };
             if work > window.target {
@@ -261,7 +282,7 @@ impl Window {
         }
     }
 
-    fn update_target(&mut self, loop_delay: Duration, min_target: f64, elapsed: Duration) {
+    fn update_target(&mut self, loop_delay: Duration, min_budget: Duration, min_target: f64, elapsed: Duration) {
         self.recent_work.push_front(0);
         let expired_work: u64 = self.recent_work.drain(MAX_COUNTED_TICK_COUNT.min(self.recent_work.len())..).sum();
         self.total_recent_work -= expired_work;
@@ -278,7 +299,8 @@ impl Window {
             let delay = TICK_INTERVAL.mul_f64(work_ticks as f64 / completed_work as f64);
             self.base_delay = (self.base_delay * 3 + delay) / 4;
         }
-        self.target = min_target.max(self.work_per_s * (TARGET_SEND_DELAY + self.base_delay).as_secs_f64());
+        self.target =
+            min_target.max(self.work_per_s * min_budget.max(TARGET_SEND_DELAY + self.base_delay).as_secs_f64());
     }
 
     fn count_work(&self) -> f64 {
@@ -298,11 +320,21 @@ mod tests {
         in_flight: VecDeque<(Instant, Reservation)>,
         work_per_s: u32,
         distance: Duration,
+        /// If present, the node is slow by itself, and its loop has this delay at any load.
+        own_loop_delay: Option<Duration>,
+        queued_sends: QueuedSends,
     }
 
     impl Cluster {
         fn new(work_per_s: u32, distance: Duration) -> Self {
-            Self { admission: Admission::new(4_096, Instant::now()), in_flight: VecDeque::new(), work_per_s, distance }
+            Self {
+                admission: Admission::new(4_096, Instant::now()),
+                in_flight: VecDeque::new(),
+                work_per_s,
+                distance,
+                own_loop_delay: None,
+                queued_sends: QueuedSends::default(),
+            }
         }
 
         /// Offers unlimited sends of `work` for 30 s. Returns the work per second and the mean delay of the last 20 s.
@@ -322,7 +354,8 @@ mod tests {
                 let queued_work: u32 = self.in_flight.iter().take_while(|it| is_due(it)).map(|it| it.1.work).sum();
                 credit = credit.min(queued_work);
                 let queueing_delay = Duration::from_secs(queued_work.into()) / self.work_per_s;
-                self.admission.update_windows(queueing_delay / 8, |_| 0, now);
+                let loop_delay = self.own_loop_delay.unwrap_or(queueing_delay / 8);
+                self.admission.update_windows(loop_delay, self.own_loop_delay.is_some(), |_| self.queued_sends, now);
                 while self.admission.has_capacity(lane) {
                     let reservation = self.admission.reserve(lane, work, 100);
                     self.admission.record_acceptance(reservation);
@@ -355,6 +388,18 @@ mod tests {
     }
 
     #[test]
+    fn slow_machine_keeps_its_goodput_unless_bulk_senders_wait() {
+        let measure_rate = |connection_count| {
+            let mut cluster = Cluster::new(30_000, Duration::from_millis(500));
+            cluster.own_loop_delay = Some(Duration::from_millis(35));
+            cluster.queued_sends = QueuedSends { work: 6_000, connection_count };
+            cluster.saturate(LANE, Work(6)).0
+        };
+        let [ordinary_rate, bulk_rate] = [1_000, 1].map(measure_rate);
+        assert!(ordinary_rate >= 27_000 && bulk_rate < 15_000, "{ordinary_rate}/s, {bulk_rate}/s");
+    }
+
+    #[test]
     fn large_sends_have_their_own_small_window() {
         let work = Work::new(5_000, 800_000, 160);
         assert_eq!(
@@ -372,7 +417,12 @@ mod tests {
         let count_sends = |loop_delay, queued_work: u64| {
             let mut admission = Admission::new(4_096, Instant::now());
             let run_tick = |_: &u32| {
-                admission.update_windows(loop_delay, |_| queued_work, admission.updated_at + TICK_INTERVAL);
+                admission.update_windows(
+                    loop_delay,
+                    false,
+                    |_| QueuedSends { work: queued_work, connection_count: 1 },
+                    admission.updated_at + TICK_INTERVAL,
+                );
                 let has_capacity = admission.has_capacity(Lane::Large);
                 if has_capacity {
                     let reservation = admission.reserve(Lane::Large, Work(5_000), 100);
@@ -401,7 +451,12 @@ mod tests {
                         count += 1;
                     }
                 }
-                admission.update_windows(MAX_LOOP_DELAY, |_| 0, admission.updated_at + TICK_INTERVAL);
+                admission.update_windows(
+                    MAX_LOOP_DELAY,
+                    false,
+                    |_| QueuedSends::default(),
+                    admission.updated_at + TICK_INTERVAL,
+                );
             }
             count
         };
@@ -417,7 +472,12 @@ mod tests {
                 is_accepted.then(|| admission.record_acceptance(reservation));
             }
             for _ in 0..2 * MAX_COUNTED_TICK_COUNT {
-                admission.update_windows(Duration::ZERO, |_| 0, admission.updated_at + TICK_INTERVAL);
+                admission.update_windows(
+                    Duration::ZERO,
+                    false,
+                    |_| QueuedSends::default(),
+                    admission.updated_at + TICK_INTERVAL,
+                );
             }
             assert_eq!(admission.has_capacity(LANE), is_accepted);
         }

@@ -345,6 +345,7 @@ impl DevicesView<'_> {
             if let Some(standby) = pending.login.standby {
                 let primary_node_id = NodeId(standby.primary_node_id);
                 self.register_standby(connection_id, Standby { device, credential, primary_node_id });
+                self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
                 return Ok(());
             }
             if !has_incarnation && !is_peek_only {

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use prost::Message;
 use ruvo_protocol::ShardId;
 
-use super::admission::{Lane, Work};
+use super::admission::{Lane, QueuedSends, Work};
 use super::decoded_frame::PreparedSend;
 use crate::effect::ConnectionId;
 
@@ -68,8 +68,9 @@ impl SendQueue {
         self.lanes.contains_key(&lane)
     }
 
-    pub fn count_work(&self, lane: Lane) -> u64 {
-        self.lanes.get(&lane).map_or(0, |queue| queue.work)
+    pub fn measure_lane(&self, lane: Lane) -> QueuedSends {
+        let measure = |queue: &LaneQueue| QueuedSends { work: queue.work, connection_count: queue.turns.len() };
+        self.lanes.get(&lane).map(measure).unwrap_or_default()
     }
 
     /// Appends `send`, or returns the retry delay of its refusal.

@@ -520,10 +520,11 @@ impl DevicesView<'_> {
 
     /// Adapts the admission windows. Call it at every tick.
     pub fn update_send_windows(&mut self) {
-        let get_queued_work = |lane| self.state.send_queue.count_work(lane);
+        let get_queued_sends = |lane| self.state.send_queue.measure_lane(lane);
         self.state.admission.update_windows(
             self.context.replication.loop_delay(),
-            get_queued_work,
+            self.context.replication.has_peers_with_room(),
+            get_queued_sends,
             self.context.now.instant,
         );
     }

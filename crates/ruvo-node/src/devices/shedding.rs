@@ -15,6 +15,12 @@ use crate::timing::TICK_INTERVAL;
 const WITHDRAWAL_DURATION: Duration = Duration::from_millis(2_500);
 /// At most 3,000 redirects per second, which the node's peers share.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_micros(333);
+/// A move costs about as much as this many deliveries. The moves of a falling share cost at most as much as the node's traffic,
+/// since a device that rarely gets a message would not save that.
+const DELIVERIES_PER_MOVE: f64 = 8.0;
+/// The rate of deliveries counts as at least this, so that a node with few devices can move them. It is a mean over about the time below.
+const MIN_DELIVERY_RATE: f64 = 400.0;
+const DELIVERY_RATE_TIME: Duration = Duration::from_secs(5);
 /// A plan ends this long after the share last fell, since the node is then fast enough with the devices that remain.
 const PLAN_LIFETIME: Duration = Duration::from_millis(500);
 /// A device with this many failed attempts has tried the other replicas, so a withdrawn one serves it.
@@ -32,6 +38,9 @@ pub struct Shedding {
     /// One of 64 bits for each account whose send a local replica has accepted, in the previous period and in this one.
     sender_bits: [u64; 2],
     tick_count: u32,
+    /// The node's counter at the last tick, and its increase per second.
+    delivered_count: u64,
+    delivery_rate: f64,
 }
 
 /// The remaining connections of those that the node had when it began to shed.
@@ -47,13 +56,30 @@ struct Plan {
 
 impl Default for Shedding {
     fn default() -> Self {
-        Self { share: 1.0, withdrawn_shard_ids: Vec::new(), plan: None, sender_bits: [0; 2], tick_count: 0 }
+        Self {
+            share: 1.0,
+            withdrawn_shard_ids: Vec::new(),
+            plan: None,
+            sender_bits: [0; 2],
+            tick_count: 0,
+            delivered_count: 0,
+            delivery_rate: 0.0,
+        }
     }
 }
 
 impl Shedding {
     pub fn record_sender(&mut self, account_id: AccountId) {
         self.sender_bits[1] |= 1 << (account_id.shard_hash() % 64);
+    }
+
+    /// Updates the rate of deliveries in a tick, and returns the time between two moves that this rate justifies.
+    fn update_move_interval(&mut self, delivered_count: u64, connection_weight: u32) -> Duration {
+        let new_count = (delivered_count - std::mem::replace(&mut self.delivered_count, delivered_count)) as f64;
+        self.delivery_rate +=
+            (new_count - self.delivery_rate * TICK_INTERVAL.as_secs_f64()) / DELIVERY_RATE_TIME.as_secs_f64();
+        let min_rate = MIN_DELIVERY_RATE / f64::from(connection_weight);
+        Duration::from_secs_f64(DELIVERIES_PER_MOVE / self.delivery_rate.max(min_rate))
     }
 
     /// Counts a tick, and returns whether only a few accounts have sent lately.
@@ -80,6 +106,9 @@ impl DevicesView<'_> {
         let shard_ids = Vec::from_iter(self.shards.list_replicas().map(|(shard_id, _)| shard_id));
         let withdrawn_shard_ids = Vec::from_iter(shard_ids.iter().copied().filter(|&id| self.is_replica_withdrawn(id)));
         let mut previous = std::mem::take(&mut self.state.shedding);
+        let connection_weight = self.context.options.connection_weight;
+        let move_interval =
+            previous.update_move_interval(self.context.counters.delivered_envelope_count, connection_weight);
         let mut plan = previous.plan.take().filter(|plan| {
             withdrawn_shard_ids == previous.withdrawn_shard_ids
                 && (plan.exceeds_share(share) || plan.expires_at.is_none_or(|time| now < time))
@@ -93,20 +122,27 @@ impl DevicesView<'_> {
                 Some(now + PLAN_LIFETIME);
         }
         if let Some(plan) = &mut plan {
+            let interval = if plan.expires_at.is_some() { plan.interval.max(move_interval) } else { plan.interval };
             plan.connection_ids.rank_connections(&self.state.connections.by_id);
             while plan.next_redirect_at < now + TICK_INTERVAL
                 && plan.exceeds_share(share)
                 && let Some(connection_id) = plan.connection_ids.pop()
             {
-                plan.next_redirect_at += plan.interval * u32::from(self.shed_connection(connection_id));
+                plan.next_redirect_at += interval * u32::from(self.shed_connection(connection_id));
             }
             // Time in which no device had to move is not made up for.
             plan.next_redirect_at = plan.next_redirect_at.max(now);
         }
         let has_pending_moves = plan.as_ref().is_some_and(|plan| plan.exceeds_share(share));
         let is_nearly_idle = previous.check_idleness() && share == 1.0;
-        let device_count = self.state.connection_count() as u32 * self.context.options.connection_weight;
-        self.context.replication.set_device_load(DeviceLoad { device_count, is_nearly_idle, has_pending_moves });
+        let connection_count = self.state.connection_count() as u32;
+        self.context.replication.set_device_load(DeviceLoad {
+            device_count: connection_count * connection_weight,
+            is_nearly_idle,
+            has_pending_moves,
+            leader_count: self.shards.list_replicas().filter(|(_, replica)| replica.is_leader()).count(),
+            payback_time: move_interval * connection_count,
+        });
         self.state.shedding = Shedding { share, withdrawn_shard_ids, plan, ..previous };
     }
 
@@ -147,5 +183,20 @@ impl DevicesView<'_> {
 
     pub(super) fn is_replica_withdrawn(&self, shard_id: ShardId) -> bool {
         self.context.replication.is_withdrawn(shard_id, self.context.node_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn moves_cost_no_more_than_the_deliveries() {
+        let compute_move_rate = |deliveries_per_tick: u64| {
+            let mut shedding = Shedding::default();
+            let intervals = (1..=1_000).map(|tick| shedding.update_move_interval(tick * deliveries_per_tick, 1));
+            (1.0 / Vec::from_iter(intervals)[999].as_secs_f64()).round()
+        };
+        assert_eq!([0, 40, 800].map(compute_move_rate), [50.0, 100.0, 2_000.0]);
     }
 }

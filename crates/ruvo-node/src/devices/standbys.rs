@@ -11,7 +11,7 @@ use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId};
 use super::connection::{ConnectionState, Session};
 use super::standby_offers::OfferSchedule;
 use super::{Devices, DevicesView};
-use crate::effect::{ConnectionId, Effect};
+use crate::effect::ConnectionId;
 
 /// An authenticated connection that waits for its takeover.
 #[derive(Clone, Copy)]
@@ -139,7 +139,7 @@ impl DevicesView<'_> {
         StandbyOffer { node_id, is_push_enabled: true, is_woken_by_push: true, ..StandbyOffer::default() }
     }
 
-    /// Completes the login of a standby connection, and closes an earlier one of the same device.
+    /// Makes an authenticated connection a standby one, and closes an earlier one of the same device.
     pub(super) fn register_standby(&mut self, connection_id: ConnectionId, standby: Standby) {
         if let Some(previous_id) = self.state.standbys.find_connection(standby.device) {
             let error = Error::new(ErrorCode::Unavailable, "the device opened another standby connection");
@@ -150,7 +150,6 @@ impl DevicesView<'_> {
         connection.state = ConnectionState::Standby(standby);
         self.state.standbys.insert(connection_id, standby.device, Some(standby.primary_node_id));
         self.state.connections.queue_message(connection_id, server_message::Kind::StandbyReady(StandbyReady {}));
-        self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
     }
 
     /// Ends the session of a primary connection, and keeps the connection. It refuses while a result for that session is

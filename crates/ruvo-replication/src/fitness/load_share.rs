@@ -15,14 +15,15 @@ pub(super) const MAX_DELAY: Duration = Duration::from_millis(10);
 /// It sheds only if its delay is this many times that of a peer that takes load.
 const MIN_PEER_RATIO: u32 = 3;
 /// Its *limit* is at least this many times the typical delay of its peers, since machines with that much jitter have such
-/// delays in turns. For a degraded node, it is the ratio above.
+/// delays in turns.
 const MIN_TYPICAL_RATIO: u32 = 8;
 /// A nearly idle node has this many times the limit, and takes at least that many times its slow time to start shedding.
 const IDLE_FACTOR: u32 = 2;
 /// A delay below this part of the previous tick's is the end of a backlog, and causes no shedding.
 const RECOVERY_RATIO: f64 = 0.7;
-/// A node has room below this delay, and up to the second one if that is usual among its peers. Beyond that, only a
-/// node that is much faster than they are has room.
+/// A node has room below this delay, and up to the second one if that is usual among its peers. Beyond that, it has room up to
+/// this many times their typical delay, or if it is much faster than they are.
+const ROOM_TYPICAL_RATIO: u32 = MIN_TYPICAL_RATIO / 2;
 const SPARE_DELAY: Duration = Duration::from_millis(4);
 const MAX_SPARE_DELAY: Duration = Duration::from_millis(7);
 /// The time constants of the mean delay and of the typical one, and the most that one tick contributes to them.
@@ -61,6 +62,10 @@ const SHARE_OFFSET: f64 = 0.15;
 /// For the network, whose delay is measured indirectly, that also takes a delay of [`MAX_AVERAGED_DELAY`].
 const MIN_INTERMITTENT_SHARE: f64 = 0.02;
 const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
+/// A withdrawal moves every device. So a delay of the event loop also has to last for [`DeviceLoad::payback_time`] divided by
+/// this, up to the limit. That time is inversely proportional to a delay above [`MAX_AVERAGED_DELAY`].
+const PAYBACK_DIVISOR: u32 = 16;
+const MAX_WITHDRAWAL_TIME: Duration = Duration::from_secs(10);
 /// Below this share, the node is degraded until the share is whole again.
 const MIN_LEADING_SHARE: f64 = 0.9;
 
@@ -69,6 +74,8 @@ const MIN_RETURN_DELAY: Duration = Duration::from_secs(4);
 const MIN_WITHDRAWN_RETURN_DELAY: Duration = Duration::from_secs(10);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(128);
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(5);
+/// A node returns this many times faster, and then leads again at once, while a peer needs relief.
+const RELIEF_SPEEDUP: u32 = 8;
 /// The time with room in which the share rises from 0 to 1.
 pub const RETURN_DURATION: Duration = Duration::from_secs(20);
 
@@ -91,6 +98,8 @@ pub(super) struct PeerLoad {
     /// The median over those that have shed nothing.
     pub typical_delay: Duration,
     pub is_any_shedding: bool,
+    /// Whether one of them leads a shard although it is slow.
+    pub needs_relief: bool,
 }
 
 /// A peer that takes what others shed.
@@ -120,6 +129,7 @@ pub(super) struct LoadShare {
     /// That of the last tick.
     last_delay: Duration,
     has_room: bool,
+    avoids_leadership: bool,
     slow_times: [Duration; 2],
     shedding_since: Option<Instant>,
     return_delay: Duration,
@@ -135,6 +145,14 @@ impl LoadShare {
 
     pub fn degradation_reason(&self) -> Option<WithdrawalReason> {
         self.degradation_reason
+    }
+
+    pub fn avoids_leadership(&self) -> bool {
+        self.avoids_leadership
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.shedding_since.is_some()
     }
 
     pub fn shedding_count(&self) -> u32 {
@@ -181,12 +199,13 @@ impl LoadShare {
         let is_recovering = !is_urgent && !is_disk && sample.delay < previous_delay.mul_f64(RECOVERY_RATIO);
 
         let idle_factor = if sample.devices.is_nearly_idle && !is_urgent { IDLE_FACTOR } else { 1 };
-        let typical_ratio = if self.degradation_reason.is_some() { MIN_PEER_RATIO } else { MIN_TYPICAL_RATIO };
-        let limit = (MAX_DELAY * idle_factor).max(peers.typical_delay * typical_ratio);
+        let limit = (MAX_DELAY * idle_factor).max(peers.typical_delay * MIN_TYPICAL_RATIO);
         let receivers = receivers.filter(|receiver| sample.delay >= limit.max(receiver.delay * MIN_PEER_RATIO));
         let intake = receivers.map(Receiver::compute_intake).chain(sample.is_failure.then_some(1.0)).reduce(f64::max);
         let spare_delay = peers.median_delay.max(2 * peers.typical_delay).clamp(SPARE_DELAY, MAX_SPARE_DELAY);
-        self.has_room = intake.is_none() && self.mean_delay <= spare_delay.max(peers.median_delay / MIN_PEER_RATIO);
+        let spare_delay =
+            spare_delay.max(peers.median_delay / MIN_PEER_RATIO).max(peers.typical_delay * ROOM_TYPICAL_RATIO);
+        self.has_room = intake.is_none() && self.mean_delay <= spare_delay;
 
         let tick = elapsed.min(MAX_TICK_WEIGHT);
         let move_cost = BASE_MOVE_COST + DEVICE_MOVE_COST * sample.devices.device_count;
@@ -218,15 +237,20 @@ impl LoadShare {
             self.shed_load(
                 sample,
                 intake,
+                peers,
                 if must_wait { Duration::ZERO } else { elapsed.min(MAX_SHEDDING_STEP) },
                 now,
             );
         } else if self.has_room && self.shed_share > 0.0 {
-            self.restore_load(elapsed.min(MAX_TICK_WEIGHT), now);
+            let is_needed = peers.needs_relief
+                && self.mean_delay < MAX_DELAY
+                && self.degradation_reason.is_none_or(|reason| reason == WithdrawalReason::SlowCpu);
+            self.restore_load(elapsed.min(MAX_TICK_WEIGHT) * if is_needed { RELIEF_SPEEDUP } else { 1 }, now);
+            self.avoids_leadership &= self.shed_share > 0.0 && !(is_needed && self.remaining_return_delay.is_zero());
         }
     }
 
-    fn shed_load(&mut self, sample: Sample, intake: f64, elapsed: Duration, now: Instant) {
+    fn shed_load(&mut self, sample: Sample, intake: f64, peers: PeerLoad, elapsed: Duration, now: Instant) {
         match self.risen_at.take() {
             Some(risen_at) if now < risen_at + RELAPSE_INTERVAL => {
                 self.return_delay = MAX_RETURN_DELAY.min(self.return_delay * 2)
@@ -239,17 +263,23 @@ impl LoadShare {
         let rate = max_rate.min(SHEDDING_GAIN * intake * delay.div_duration_f64(MIN_RECEIVER_DELAY));
         let (previous_share, step) = (self.value(), (self.value() + SHARE_OFFSET) * rate * elapsed.as_secs_f64());
         let is_continuous = self.shedding_since.is_some_and(|since| now >= since + MIN_WITHDRAWAL_TIME);
+        let delay_ratio = delay.div_duration_f64(MAX_AVERAGED_DELAY).max(1.0);
+        let min_time = MAX_WITHDRAWAL_TIME.min(sample.devices.payback_time.div_f64(delay_ratio) / PAYBACK_DIVISOR);
+        let is_worth_withdrawal = self.shedding_since.is_none_or(|since| now + MAX_TICK_WEIGHT >= since + min_time);
+        let gradual_share = (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share));
         let share = match reason {
+            WithdrawalReason::SlowCpu if !is_worth_withdrawal => gradual_share,
             _ if is_blocking => 0.0,
             WithdrawalReason::SlowDisk => previous_share - step,
-            WithdrawalReason::SlowCpu if is_continuous => previous_share - step,
+            WithdrawalReason::SlowCpu if is_continuous && !peers.needs_relief => previous_share - step,
             WithdrawalReason::SlowNetwork if is_continuous && delay >= MAX_AVERAGED_DELAY => previous_share - step,
-            _ => (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share)),
+            _ => gradual_share,
         };
         self.shed_share = 1.0 - share.max(0.0);
         self.remaining_return_delay =
             self.return_delay.max(if share <= 0.0 { MIN_WITHDRAWN_RETURN_DELAY } else { Duration::ZERO });
         self.shedding_count = self.shedding_count.wrapping_add((share.max(0.0) < previous_share).into());
+        self.avoids_leadership |= self.value() < MIN_LEADING_SHARE;
         if self.value() < MIN_LEADING_SHARE && self.degradation_reason.replace(reason).is_none() {
             tracing::warn!(%reason, ?delay, "this node is much slower than a peer, and hands over its leaderships");
         }

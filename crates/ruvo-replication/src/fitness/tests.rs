@@ -262,3 +262,47 @@ fn node_with_full_links_sheds_nothing_to_peers_whose_links_were_just_full() {
     }
     assert!(cluster.run_ticks(90, [1.0; 3])[0] < 0.5);
 }
+
+#[test]
+fn withdrawal_waits_longer_where_devices_have_little_traffic() {
+    let count_ticks = |payback_s| {
+        let mut cluster = Cluster::new();
+        cluster.nodes[0].devices.payback_time = Duration::from_secs(payback_s);
+        (1..600).find(|_| cluster.run_ticks(1, [40.0, 1.0, 1.0])[0] == 0.0).unwrap() / 10
+    };
+    assert_eq!([0, 120].map(count_ticks), [2, 7]);
+}
+
+#[test]
+fn degraded_node_beside_jittery_peers_keeps_its_load_below_the_usual_limit() {
+    let mut cluster = Cluster::new();
+    cluster.run_ticks(100, [4.0; 3]);
+    let share = cluster.run_ticks(8, [60.0, 4.0, 4.0])[0];
+    assert!(share < 0.9, "{share}");
+    assert_eq!(cluster.run_ticks(300, [22.0, 4.0, 4.0])[0], share);
+    assert_eq!(cluster.run_ticks(300, [12.0, 4.0, 4.0])[0], 1.0);
+}
+
+#[test]
+fn node_that_has_recovered_leads_again_soon_beside_a_slow_leader() {
+    for (leader_count, avoids_leadership) in [(0, true), (3, false)] {
+        let mut cluster = Cluster::new();
+        cluster.withdraw_first_node();
+        cluster.nodes[1].devices.leader_count = leader_count;
+        cluster.run_ticks(30, [1.0, 30.0, 12.0]);
+        assert_eq!(cluster.nodes[0].avoids_leadership(ShardId(0)), avoids_leadership);
+    }
+}
+
+#[test]
+fn degraded_node_hands_over_one_leadership_at_a_time_while_it_is_slow() {
+    let mut cluster = Cluster::new();
+    cluster.run_ticks(6, [50.0, 1.0, 1.0]);
+    assert!(cluster.nodes[0].permits_handover(NodeId(1)));
+    cluster.nodes[0].record_handover(NodeId(1));
+    assert!(!cluster.nodes[0].permits_handover(NodeId(2)));
+    cluster.run_ticks(3, [50.0, 1.0, 1.0]);
+    assert!(cluster.nodes[0].permits_handover(NodeId(2)));
+    cluster.run_ticks(10, [6.0, 1.0, 1.0]);
+    assert!(cluster.nodes[0].avoids_leadership(ShardId(0)) && !cluster.nodes[0].permits_handover(NodeId(2)));
+}

@@ -112,6 +112,11 @@ impl Replication {
         self.context.fitness.last_loop_delay
     }
 
+    /// Whether an overload of this node is its own, and not that of the cluster.
+    pub fn has_peers_with_room(&self) -> bool {
+        self.context.fitness.has_peers_with_room
+    }
+
     /// This node's queueing delay, and the share of its load that it keeps.
     pub fn load(&self) -> NodeLoad {
         self.context.fitness.load()
