@@ -15,6 +15,9 @@ use crate::timing::{MIGRATION_START_DELAY, TICK_INTERVAL};
 /// The bounds of the time between two redirects. At the lower one, they take 3% of a core of their receiver.
 const MIN_INTERVAL: Duration = Duration::from_micros(12_500);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// A node with this delay returns devices this many times faster to a replica that has shed nothing.
+const MIN_PRESSING_DELAY: Duration = Duration::from_millis(10);
+const PRESSING_SPEEDUP: u32 = 4;
 /// The connections of one replica that a tick examines. Nearly all of them may have closed.
 const MAX_EXAMINED_COUNT: usize = 4_096;
 
@@ -67,13 +70,16 @@ impl DevicesView<'_> {
             if now > migration.next_redirect_at + TICK_INTERVAL {
                 migration.next_redirect_at = now;
             }
+            let is_pressing =
+                state == Some(LoadState::Spare) && self.context.replication.load().delay >= MIN_PRESSING_DELAY;
+            let interval = migration.interval / if is_pressing { PRESSING_SPEEDUP } else { 1 };
             for _ in 0..MAX_EXAMINED_COUNT {
                 let Some(connection_id) = migration.connection_ids.pop_if(|_| migration.next_redirect_at <= now) else {
                     break;
                 };
                 if self.state.connections.get_session(connection_id).is_some() {
                     redirects.push((connection_id, shard_id, node_id));
-                    migration.next_redirect_at += migration.interval;
+                    migration.next_redirect_at += interval;
                 }
             }
             migration.connection_ids.shrink_to(2 * migration.connection_ids.len().next_power_of_two());

@@ -21,11 +21,12 @@ const MIN_TYPICAL_RATIO: u32 = 8;
 const IDLE_FACTOR: u32 = 2;
 /// A delay below this part of the previous tick's is the end of a backlog, and causes no shedding.
 const RECOVERY_RATIO: f64 = 0.7;
-/// A node has room below this delay, and up to the second one if that is usual among its peers. Beyond that, it has room up to
-/// this many times their typical delay, or if it is much faster than they are.
-const ROOM_TYPICAL_RATIO: u32 = MIN_TYPICAL_RATIO / 2;
+/// A node has room below this delay, up to the second one if that is usual among its peers, or if it is much faster than they are.
 const SPARE_DELAY: Duration = Duration::from_millis(4);
 const MAX_SPARE_DELAY: Duration = Duration::from_millis(7);
+/// It also has room up to this many times their typical delay, within the bound. Among machines that jitter, it would otherwise stay empty.
+const ROOM_TYPICAL_RATIO: u32 = MIN_TYPICAL_RATIO / 2;
+const MAX_JITTER_DELAY: Duration = Duration::from_millis(20);
 /// The time constants of the mean delay and of the typical one, and the most that one tick contributes to them.
 const MEAN_TICKS: u32 = 4;
 const TYPICAL_TICKS: u32 = 30;
@@ -203,8 +204,9 @@ impl LoadShare {
         let receivers = receivers.filter(|receiver| sample.delay >= limit.max(receiver.delay * MIN_PEER_RATIO));
         let intake = receivers.map(Receiver::compute_intake).chain(sample.is_failure.then_some(1.0)).reduce(f64::max);
         let spare_delay = peers.median_delay.max(2 * peers.typical_delay).clamp(SPARE_DELAY, MAX_SPARE_DELAY);
-        let spare_delay =
-            spare_delay.max(peers.median_delay / MIN_PEER_RATIO).max(peers.typical_delay * ROOM_TYPICAL_RATIO);
+        let spare_delay = spare_delay
+            .max(peers.median_delay / MIN_PEER_RATIO)
+            .max(MAX_JITTER_DELAY.min(peers.typical_delay * ROOM_TYPICAL_RATIO));
         self.has_room = intake.is_none() && self.mean_delay <= spare_delay;
 
         let tick = elapsed.min(MAX_TICK_WEIGHT);
