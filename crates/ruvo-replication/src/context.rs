@@ -63,6 +63,8 @@ pub(crate) struct Context {
     /// The value of `last_state_id` when the node opened.
     pub last_opened_state_id: StateId,
     pub state_loader: Option<StateLoader>,
+    /// See [`crate::Replication::enable_early_announcements`].
+    pub announces_early: bool,
     /// What it returned for the states whose [`Event::StateLoaded`] the node has yet to handle.
     pub preloaded_states: PreloadedStates,
     /// The shards that have a record in the store, or are about to.

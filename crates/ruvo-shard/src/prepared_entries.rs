@@ -22,6 +22,8 @@ pub struct PreparedEntry {
     data: Bytes,
     entry: LogEntry,
     pins: RecordPins,
+    /// The result of the last [`Shard::prepare_entry`].
+    is_ready: bool,
 }
 
 impl Shard {
@@ -49,8 +51,13 @@ impl Shard {
             is_ready = result.is_some() && self.are_records_loaded(&pins);
             prepared.pins = pins;
         }
-        self.prepared_entries.insert(index, prepared);
+        self.prepared_entries.insert(index, PreparedEntry { is_ready, ..prepared });
         Ok(is_ready)
+    }
+
+    /// Returns whether the last [`Self::prepare_entry`] of that entry has returned true. It does not read the entry.
+    pub fn is_entry_ready(&self, index: u64, data: &Bytes) -> bool {
+        self.prepared_entries.get(&index).is_some_and(|it| it.is_ready && std::ptr::eq(&*it.data, &**data))
     }
 
     /// Like [`Self::apply_entry`], after [`Self::prepare_entry`] has returned true.
@@ -73,6 +80,7 @@ impl Shard {
             data: data.clone(),
             entry: decode_entry(data.clone()),
             pins: RecordPins::default(),
+            is_ready: false,
         })
     }
 }

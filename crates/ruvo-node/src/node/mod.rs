@@ -128,6 +128,7 @@ impl Node {
     /// Lets other threads decode and apply the entries of followers. It changes no result.
     pub fn set_apply_executor(&mut self, executor: ApplyExecutor) {
         self.shards.set_apply_executor(executor);
+        self.context.replication.enable_early_announcements();
     }
 
     /// The newest map that the node has.

@@ -109,8 +109,13 @@ impl ShardsView<'_> {
             if may_offload && self.state.queue_new_entry(shard_id, index, data) {
                 return true;
             }
+            let has_executor = self.state.has_apply_executor();
             // The controller's group has no shard.
             let Some(replica) = self.state.replicas.get_mut(&shard_id) else { return true };
+            // A task has prepared it after applying the previous batch, so a second check would rarely differ.
+            if has_executor && replica.is_idle_follower() && replica.shard.is_entry_ready(index, data) {
+                return true;
+            }
             replica.shard.prepare_entry(index, data).unwrap_or_else(|error| {
                 result = Err(error);
                 false

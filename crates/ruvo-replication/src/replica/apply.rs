@@ -121,7 +121,12 @@ impl Replica {
         let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
         let splits = self.find_configuration(self.commit_index()).splits().iter();
         let repeated_split_indexes = Vec::from_iter(splits.filter(|it| it.is_repeated).map(|it| it.position.index));
-        while self.applied.position.index < self.commit_index() && !is_paused && !self.is_splitting() {
+        let is_pipelined = context.announces_early
+            && !self.is_apply_due
+            && self.serves_nobody(context)
+            && self.log().count_bytes_after(self.applied.position.index) < context.options.max_applied_bytes_per_flush;
+        let max_index = if is_pipelined { self.find_announced_index() } else { u64::MAX };
+        while self.applied.position.index < self.commit_index().min(max_index) && !is_paused && !self.is_splitting() {
             if context.budgets.apply_bytes == 0 {
                 return false;
             }
@@ -151,9 +156,23 @@ impl Replica {
         true
     }
 
-    /// Whether nothing waits for this replica's state. It then applies in batches, and prepares an entry only when it applies it:
-    /// running that code once for many entries takes far less CPU time than running it with cold caches for each.
+    /// Whether the replica waits for a whole batch of entries, before it prepares or applies any. Running that code once for many
+    /// entries takes far less CPU time than running it with cold caches for each.
     fn is_applying_lazily(&self, context: &Context) -> bool {
+        let find_batch_start =
+            || if context.announces_early { self.find_announced_index() } else { self.applied.position.index };
+        self.serves_nobody(context) && self.log().count_bytes_after(find_batch_start()) < MAX_LAZY_BYTES
+    }
+
+    /// Returns the index of the last entry that was announced or applied.
+    fn find_announced_index(&self) -> u64 {
+        let announced_index =
+            if self.log().contains(self.announced_position) { self.announced_position.index } else { 0 };
+        announced_index.max(self.applied.position.index)
+    }
+
+    /// Whether nothing waits for this replica's state.
+    fn serves_nobody(&self, context: &Context) -> bool {
         let applied = self.applied.position;
         !self.is_leader()
             && !self.needs_commit_notification
@@ -166,7 +185,6 @@ impl Replica {
             && self.is_current()
             && applied.term == self.raft.term()
             && self.find_configuration(applied.index).version() == self.membership.active.version()
-            && self.log().count_bytes_after(applied.index) < MAX_LAZY_BYTES
     }
 
     /// Passes the entries that have not been applied or announced to `prepare_entry`, up to one flush's worth ahead.
@@ -178,8 +196,7 @@ impl Replica {
             return;
         }
         let (log, applied_index) = (self.raft.log(), self.applied.position.index);
-        let announced_index = if log.contains(self.announced_position) { self.announced_position.index } else { 0 };
-        let first_index = announced_index.max(applied_index).max(log.last_evicted_index()) + 1;
+        let first_index = self.find_announced_index().max(log.last_evicted_index()) + 1;
         let count_unapplied_bytes = |index| log.count_bytes_after(applied_index) - log.count_bytes_after(index);
         let is_near = |index: &u64| count_unapplied_bytes(index - 1) < context.options.max_applied_bytes_per_flush;
         for index in (first_index..=log.last_index()).take_while(is_near) {

@@ -116,6 +116,7 @@ impl Replication {
             last_state_id: stored.last_state_id,
             last_opened_state_id: stored.last_state_id,
             state_loader: None,
+            announces_early: false,
             preloaded_states: BTreeMap::new(),
             claims: BTreeMap::new(),
             new_replicas: Vec::new(),
@@ -335,6 +336,12 @@ impl Replication {
     /// never be committed. Poll all events first.
     pub fn announce_new_entries(&mut self, prepare_entry: &mut EntryPreparer<'_>) {
         self.replicas.values_mut().for_each(|replica| replica.announce_new_entries(&self.context, prepare_entry));
+    }
+
+    /// Makes a follower that serves nobody announce each batch of entries when it applies the previous one, so that another
+    /// thread can prepare them meanwhile. Otherwise it announces none.
+    pub fn enable_early_announcements(&mut self) {
+        self.context.announces_early = true;
     }
 
     /// Makes the jobs that write the state of a snapshot or a split call `loader` with it.
