@@ -115,15 +115,18 @@ impl AccountCache {
         let find_slot = |account_id| self.slots.get(account_id).map(Box::as_ref);
         let slots = accounts.iter().filter_map(|(id, device_index)| Some((find_slot(id)?, *device_index)));
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
-        // The second pass follows the pointers that the first one loaded.
+        // Each pass follows the pointers that the previous one loaded.
+        let mut send_states = SmallVec::<[_; 64]>::new();
         for (Slot { account, .. }, device_index) in slots {
             if account.devices.spilled() {
                 prefetch(&account.devices[..]);
             }
             if let Some(device) = device_index.and_then(|index| account.find_device(index)) {
                 prefetch(&*device.sends);
+                send_states.push(&*device.sends);
             }
         }
+        send_states.into_iter().for_each(|sends| prefetch(&sends.pending_sequences[..]));
     }
 
     /// Starts to load all that [`Self::take_capture`] reads of `account_ids` into the CPU's caches.

@@ -135,13 +135,13 @@ impl EnvelopeLog {
     }
 
     /// Starts to load the envelopes at `addresses` and the beginnings of their operations into the CPU's caches.
-    pub fn prefetch_envelopes(&self, addresses: &[LogAddress]) {
+    pub fn prefetch_envelopes(&self, addresses: impl Iterator<Item = LogAddress> + Clone) {
         let prefetch_record = |address, length: usize| {
             let record = self.locate(address);
             prefetch(&record[..length.min(record.len())]);
         };
-        addresses.iter().for_each(|&address| prefetch_record(address, ENVELOPE_PREFIX_BYTES + 48));
-        for &address in addresses {
+        addresses.clone().for_each(|address| prefetch_record(address, ENVELOPE_PREFIX_BYTES + 48));
+        for address in addresses {
             prefetch_record(self.locate_operation(address), 256);
         }
     }

@@ -12,7 +12,7 @@ use crate::format::{
     BatchHeader, DestinationPosition, ForwardAck, ForwardBatch, ForwardItem, ItemResult, ReusedPosition,
 };
 use crate::groups::is_head_update;
-use crate::outbox::PendingOperation;
+use crate::outbox::{CompletedOperations, PendingOperation};
 use crate::partition::parse_shard_hash;
 use crate::recipients::Recipients;
 use crate::sends::{check_recipient, find_sends};
@@ -96,7 +96,7 @@ impl Shard {
             };
             if reused_position.is_some() {
                 let refusal = ForwardAck { header: Some(header), reused_position, ..ForwardAck::default() };
-                self.events.push(ShardEvent::ForwardApplied(refusal));
+                self.events.push(ShardEvent::ForwardApplied(Box::new(refusal)));
                 return Ok(());
             }
         }
@@ -118,7 +118,7 @@ impl Shard {
         let former_epochs = position.map(|_| self.history.former_epochs.clone()).unwrap_or_default();
         let ack =
             ForwardAck { header: Some(header), results, destination_position, former_epochs, ..ForwardAck::default() };
-        self.events.push(ShardEvent::ForwardApplied(ack));
+        self.events.push(ShardEvent::ForwardApplied(Box::new(ack)));
         Ok(())
     }
 
@@ -161,10 +161,11 @@ impl Shard {
         for result in ack.results.iter().filter(|result| result.position <= header.last_position) {
             self.record_results(result, destination_range)?;
         }
-        let mut completed = Vec::new();
+        let mut completed = CompletedOperations::new();
         self.outbox.advance_progress(destination_range, header.last_position, &mut completed);
-        let senders = completed.iter().map(parse_sender).map(|device| (device.account_id, Some(device.device_index)));
-        self.accounts.prefetch(&senders.collect::<SmallVec<[_; 32]>>());
+        let senders = completed.iter().map(|operation| parse_sender(operation));
+        let accounts = senders.map(|device| (device.account_id, Some(device.device_index)));
+        self.accounts.prefetch(&accounts.collect::<SmallVec<[_; 32]>>());
         completed.iter().try_for_each(|operation| self.complete_send(operation))
     }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, HashRange};
 use ruvo_storage::StorageError;
+use smallvec::SmallVec;
 
 use crate::backlog::Backlogs;
 use crate::format::{ForwardItem, OutboxRecord, ProgressRecord};
@@ -23,7 +24,8 @@ use crate::record_overlay::RecordChanges;
 /// queues is local to the replica, and follows its node's map and the ranges of the acknowledgements.
 pub struct Outbox {
     last_position: u64,
-    operations: BTreeMap<u64, PendingOperation>,
+    /// Boxed, since each removal would otherwise move the kilobytes of a node of the tree.
+    operations: BTreeMap<u64, Box<PendingOperation>>,
     /// By first hash. Their ranges are disjoint, and none is empty of items.
     queues: BTreeMap<u64, Queue>,
     /// The first hash of each shard, ascending from 0.
@@ -67,6 +69,9 @@ pub struct PendingOperation {
     /// The queues among those in which its item is not answered.
     unanswered_count: usize,
 }
+
+/// The operations that have left their last queue.
+pub type CompletedOperations = SmallVec<[Box<PendingOperation>; 16]>;
 
 struct Queue {
     last_hash: u64,
@@ -158,7 +163,7 @@ impl Outbox {
     }
 
     pub(crate) fn list_operations(&self) -> impl Iterator<Item = &PendingOperation> {
-        self.operations.values()
+        self.operations.values().map(Box::as_ref)
     }
 
     /// The position of the operation that has waited longest, or a lower bound if that is in a backlog.
@@ -287,7 +292,7 @@ impl Outbox {
     }
 
     pub(crate) fn find_operation(&self, position: u64) -> Option<&PendingOperation> {
-        self.operations.get(&position)
+        self.operations.get(&position).map(Box::as_ref)
     }
 
     /// Adds an operation at the next position, and returns its size.
@@ -318,7 +323,7 @@ impl Outbox {
         &mut self,
         range: HashRange,
         last_position: u64,
-        completed: &mut Vec<PendingOperation>,
+        completed: &mut CompletedOperations,
     ) {
         self.dequeue_items(range, last_position, completed, |_, _| {});
     }
@@ -348,7 +353,7 @@ impl Outbox {
 
     /// Empties the queues of `range`, and returns their operations in order of position.
     pub(crate) fn take_range(&mut self, range: HashRange) -> Vec<SpilledOperation> {
-        let (mut parts, mut released) = (BTreeMap::new(), Vec::new());
+        let (mut parts, mut released) = (BTreeMap::new(), CompletedOperations::new());
         self.dequeue_items(range, u64::MAX, &mut released, |operation, span| {
             let (_, recipients) =
                 parts.entry(operation.item.position).or_insert_with(|| (operation.to_record(), Vec::new()));
@@ -369,7 +374,7 @@ impl Outbox {
         &mut self,
         range: HashRange,
         last_position: u64,
-        completed: &mut Vec<PendingOperation>,
+        completed: &mut CompletedOperations,
         mut visit: impl FnMut(&PendingOperation, Range<usize>),
     ) {
         self.align_queues(range);
@@ -447,10 +452,9 @@ impl Outbox {
             return None;
         }
         self.total_bytes += size;
-        self.operations.insert(
-            position,
-            PendingOperation { item, incarnation, send_sequence, size, queue_count, unanswered_count: queue_count },
-        );
+        let operation =
+            PendingOperation { item, incarnation, send_sequence, size, queue_count, unanswered_count: queue_count };
+        self.operations.insert(position, Box::new(operation));
         Some(size)
     }
 

@@ -76,7 +76,8 @@ pub struct ShardOptions {
     pub account_cache_capacity: usize,
 }
 
-/// Something that an entry did, on which the node may have to act.
+/// Something that an entry did, on which the node may have to act. An operation causes several on each replica, so the
+/// large ones are boxed.
 #[derive(Debug, PartialEq)]
 #[allow(missing_docs)]
 pub enum ShardEvent {
@@ -101,7 +102,7 @@ pub enum ShardEvent {
     /// The next send was refused for now, and consumed no sequence.
     SendDeferred { device: DeviceAddress, reason: &'static str },
     /// A batch is durable here, or was refused. The leader sends the answer to the source.
-    ForwardApplied(ForwardAck),
+    ForwardApplied(Box<ForwardAck>),
     /// A probe has passed the log, and so has everything that was submitted before it.
     StreamProbed(StreamProbe),
     /// Another shard proved that this one lost committed entries, so it has started a new epoch.
@@ -109,7 +110,7 @@ pub enum ShardEvent {
     /// The log continues another history than this replica has applied. The replica applies no further entry.
     Diverged,
     /// The leader sends the response to the node.
-    RequestCompleted { node_id: NodeId, response: Response },
+    RequestCompleted { node_id: NodeId, response: Box<Response> },
     /// A device with a push token has a new envelope with a push priority.
     WakeUpRequested(WakeUp),
     /// The device set or removed its push token, or was removed while it had one.
@@ -227,7 +228,7 @@ impl Shard {
                 Some(Kind::StartBranch(id)) => self.start_branch(id),
                 Some(Kind::Request(request)) => {
                     let node_id = NodeId(request.reply_node_id);
-                    let response = self.execute_request(request)?;
+                    let response = Box::new(self.execute_request(request)?);
                     self.events.push(ShardEvent::RequestCompleted { node_id, response });
                 }
                 Some(Kind::RequireFeatureVersion(version)) if version > FEATURE_VERSION => {

@@ -175,10 +175,10 @@ impl Node {
                     tracing::warn!(%shard_id, "another shard proved that this one was rolled back; its devices will resync");
                     self.handle_new_epoch(shard_id);
                 }
-                ShardEvent::ForwardApplied(ack) if is_leader => self.shards().send_forward_ack(ack),
+                ShardEvent::ForwardApplied(ack) if is_leader => self.shards().send_forward_ack(*ack),
                 ShardEvent::StreamProbed(probe) if is_leader => self.shards().handle_stream_probe(shard_id, probe),
                 ShardEvent::RequestCompleted { node_id, response } if is_leader => {
-                    self.routing().send_to_node(node_id, peer_message::Kind::Response(response));
+                    self.routing().send_to_node(node_id, peer_message::Kind::Response(*response));
                 }
                 ShardEvent::WakeUpRequested(wake_up) if is_leader => self.devices().request_wake_up(shard_id, wake_up),
                 ShardEvent::Traced { trace_id, step } if is_leader => {

@@ -87,7 +87,7 @@ impl Submissions {
         queue.deadline = queue.deadline.min(deadline);
         queue.total_bytes += size;
         if queue.batches.back().is_none_or(|batch| batch.len() + size > ENTRY_BYTES) {
-            queue.batches.push_back(Vec::new());
+            queue.batches.push_back(Vec::with_capacity(SMALL_BATCH_BYTES));
         }
         let batch = queue.batches.back_mut()?;
         if batch.capacity() <= SMALL_BATCH_BYTES

@@ -159,7 +159,7 @@ pub fn read_stored_envelope(log: &EnvelopeLog, address: LogAddress, has_expired:
 
 fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], has_expired: bool, chunk: &mut Vec<u8>) {
     let read_envelope = |address| read_stored_envelope(log, address, has_expired);
-    log.prefetch_envelopes(addresses);
+    log.prefetch_envelopes(addresses.iter().copied());
     let (mut periods, mut senders) = (Vec::with_capacity(addresses.len()), SenderSet::default());
     for &address in addresses {
         let (envelope, period) = read_envelope(address);

@@ -16,6 +16,9 @@ const MIN_SHARED_BODY_BYTES: u64 = 64;
 pub const RUN_ENVELOPE_OVERHEAD_BYTES: u64 = 96;
 /// The mailboxes whose envelopes are looked up together.
 const CONCURRENT_WALK_COUNT: usize = 32;
+/// The mailboxes whose envelopes are prefetched together before they are written, and the most envelopes of each.
+const PREFETCHED_MAILBOX_COUNT: usize = 8;
+const PREFETCHED_ENVELOPE_COUNT: usize = 32;
 
 /// An upper bound of the runs that the envelopes of a log become, if none is trimmed.
 #[derive(Clone, Copy, Default)]
@@ -47,17 +50,28 @@ pub fn write_checkpoint_run(
     file: FileWriter,
 ) -> Result<Option<StoredFile>, StorageError> {
     mailboxes.sort_unstable_by_key(|(device, _)| *device);
-    let address_lists = Vec::from_iter(mailboxes.chunks(CONCURRENT_WALK_COUNT).flat_map(|mailboxes| {
-        log.walk_back_together(mailboxes.iter().map(|(_, run)| (run.last_address, run.envelope_count)).collect())
-    }));
-    let (shared_addresses, expected_bytes) = select_shared_bodies(log, &mailboxes, &address_lists);
+    let (mut address_lists, mut body_copies) = (Vec::with_capacity(mailboxes.len()), BodyCopies::default());
+    for mailboxes in mailboxes.chunks(CONCURRENT_WALK_COUNT) {
+        let walks = mailboxes.iter().map(|(_, run)| (run.last_address, run.envelope_count));
+        // The walks have just loaded the records that the counting reads.
+        for ((device, _), addresses) in mailboxes.iter().zip(log.walk_back_together(walks.collect())) {
+            addresses.iter().for_each(|&address| body_copies.add_envelope(log, device.account_id, address));
+            address_lists.push(addresses);
+        }
+    }
+    let (shared_addresses, expected_bytes) = body_copies.select_shared_bodies();
     let mut writer = RunWriter::new(file, expected_bytes, expired_period)?;
-    let (mut address_lists, mut queues) = (address_lists.into_iter(), Vec::new());
+    let mut address_lists = address_lists.chunks(PREFETCHED_MAILBOX_COUNT).flat_map(|lists| {
+        let oldest_addresses =
+            lists.iter().flat_map(|addresses| addresses.iter().rev().take(PREFETCHED_ENVELOPE_COUNT));
+        log.prefetch_envelopes(oldest_addresses.copied());
+        lists
+    });
+    let mut queues = Vec::new();
     for mailboxes in mailboxes.chunk_by(|left, right| left.0.account_id == right.0.account_id) {
         queues.resize_with(queues.len().max(mailboxes.len()), Vec::new);
         for ((queue, (device, run)), addresses) in queues.iter_mut().zip(mailboxes).zip(address_lists.by_ref()) {
-            log.prefetch_envelopes(&addresses[addresses.len().saturating_sub(CONCURRENT_WALK_COUNT)..]);
-            queue.extend(addresses.into_iter().zip((1..=run.last_sequence).rev()).map(|(address, sequence)| {
+            queue.extend(addresses.iter().zip((1..=run.last_sequence).rev()).map(|(&address, sequence)| {
                 let part = Part { device_index: device.device_index.0, sequence, header: log.read_header(address) };
                 (log.locate_operation(address), part)
             }));
@@ -74,32 +88,42 @@ pub fn write_checkpoint_run(
     })
 }
 
-/// Returns the operations whose body is stored once, in ascending order, and about the size of the other copies.
-fn select_shared_bodies(
-    log: &EnvelopeLog,
-    mailboxes: &[(DeviceAddress, LoggedEnvelopes)],
-    address_lists: &[Vec<LogAddress>],
-) -> (Vec<LogAddress>, u64) {
-    // The number of each operation's accounts, and the last of them.
-    let mut recipients = HashMap::<LogAddress, (u64, Option<AccountId>)>::default();
-    for ((device, _), addresses) in mailboxes.iter().zip(address_lists) {
-        for &address in addresses {
-            let (account_count, last_id) = recipients.entry(log.locate_operation(address)).or_default();
-            *account_count += u64::from(last_id.replace(device.account_id) != Some(device.account_id));
-        }
+/// The copies that a run would have of each operation's body, which is one per account.
+#[derive(Default)]
+struct BodyCopies(HashMap<LogAddress, CopyCount>);
+
+struct CopyCount {
+    body_bytes: u32,
+    account_count: u32,
+    last_account_id: AccountId,
+}
+
+impl BodyCopies {
+    /// The envelopes of one account must be added consecutively.
+    fn add_envelope(&mut self, log: &EnvelopeLog, account_id: AccountId, address: LogAddress) {
+        let count = self.0.entry(log.locate_operation(address)).or_insert_with_key(|&operation| CopyCount {
+            body_bytes: log.read_operation(operation).0.body.len() as u32,
+            account_count: 1,
+            last_account_id: account_id,
+        });
+        count.account_count += u32::from(std::mem::replace(&mut count.last_account_id, account_id) != account_id);
     }
-    let (mut shared_addresses, mut copied_bytes) = (Vec::new(), 0);
-    for (address, (account_count, _)) in recipients {
-        let body_bytes = log.read_operation(address).0.body.len() as u64;
-        if account_count > 1
-            && body_bytes >= MIN_SHARED_BODY_BYTES
-            && account_count * body_bytes > MAX_COPIED_BODY_BYTES
-        {
-            shared_addresses.push(address);
-        } else {
-            copied_bytes += account_count * (body_bytes + RUN_ENVELOPE_OVERHEAD_BYTES);
+
+    /// Returns the operations whose body is stored once, in ascending order, and about the size of the other copies.
+    fn select_shared_bodies(self) -> (Vec<LogAddress>, u64) {
+        let (mut shared_addresses, mut copied_bytes) = (Vec::new(), 0);
+        for (address, count) in self.0 {
+            let (account_count, body_bytes) = (u64::from(count.account_count), u64::from(count.body_bytes));
+            if account_count > 1
+                && body_bytes >= MIN_SHARED_BODY_BYTES
+                && account_count * body_bytes > MAX_COPIED_BODY_BYTES
+            {
+                shared_addresses.push(address);
+            } else {
+                copied_bytes += account_count * (body_bytes + RUN_ENVELOPE_OVERHEAD_BYTES);
+            }
         }
+        shared_addresses.sort_unstable();
+        (shared_addresses, copied_bytes)
     }
-    shared_addresses.sort_unstable();
-    (shared_addresses, copied_bytes)
 }
