@@ -117,9 +117,12 @@ impl AccountCache {
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
         // Each pass follows the pointers that the previous one loaded.
         let mut send_states = SmallVec::<[_; 64]>::new();
-        for (Slot { account, .. }, device_index) in slots {
+        for (Slot { account, needs_capture, modified_generation, .. }, device_index) in slots {
             if account.devices.spilled() {
                 prefetch(&account.devices[..]);
+            }
+            if *needs_capture && *modified_generation != self.generation {
+                account.devices.iter().for_each(|device| prefetch(&*device.sends));
             }
             if let Some(device) = device_index.and_then(|index| account.find_device(index)) {
                 prefetch(&*device.sends);
@@ -134,12 +137,13 @@ impl AccountCache {
         let slots = account_ids.iter().filter_map(|account_id| self.slots.get(account_id)).map(Box::as_ref);
         let slots: SmallVec<[_; 128]> = slots.inspect(|&slot| prefetch(slot)).collect();
         slots.iter().filter(|slot| slot.account.devices.spilled()).for_each(|slot| prefetch(&slot.account.devices[..]));
-        for slot in slots {
+        for slot in &slots {
             match &slot.capture {
                 Some(capture) => prefetch(&**capture),
                 None => slot.account.devices.iter().for_each(|device| prefetch(&*device.sends)),
             }
         }
+        slots.iter().flat_map(|slot| &slot.capture).for_each(|capture| prefetch(&capture.record.devices[..]));
     }
 
     /// Like [`Self::prefetch`] for one account, without the memory that its slot points to.

@@ -17,14 +17,14 @@ use crate::backlog::{delete_page_files, split_backlogs, write_page_files};
 use crate::chunks::checkpoint::ChunkWrite;
 use crate::chunks::compact_checkpoint::CompactProgress;
 use crate::envelope_log::{EnvelopeLog, LoggedEnvelopes, UnstoredBytes};
-use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
+use crate::format::{RetentionRecord, ShardRecord};
 use crate::keys::{Table, parse_run_number};
 use crate::mailbox::Mailbox;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
 use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, MergeSchedule, list_run_files, write_checkpoint_run};
 use crate::shard::Shard;
-use crate::stored_accounts::{MIN_FILE_ACCOUNT_COUNT, write_accounts};
+use crate::stored_accounts::{EncodedAccounts, MIN_FILE_ACCOUNT_COUNT, write_accounts};
 use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
@@ -78,7 +78,7 @@ pub struct CheckpointWrite {
     pub(crate) shard: ShardRecord,
     /// Decides which envelopes are deleted. It may be later than the one in `shard`.
     pub(crate) latest_retention: RetentionRecord,
-    accounts: Vec<(AccountId, AccountRecord)>,
+    accounts: EncodedAccounts,
     min_file_account_count: usize,
     /// `None` until the first account is prepared, unless the checkpoint is compact.
     pub(crate) layout: Option<EnvelopeLayout>,
@@ -188,7 +188,7 @@ impl Shard {
             child_range: None,
             shard,
             latest_retention: self.get_latest_retention().clone(),
-            accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
+            accounts: EncodedAccounts::with_capacity(self.checkpoint.account_ids.len()),
             // The small caches of simulations make their few accounts use files too.
             min_file_account_count: self.accounts.capacity.clamp(1, MIN_FILE_ACCOUNT_COUNT),
             layout: None,
@@ -260,7 +260,7 @@ impl Shard {
                     write.chunks.changes.push((address, changes));
                 }
             }
-            write.accounts.push((account_id, record));
+            write.accounts.add_account(account_id, &record);
         }
         if has_expired && self.checkpoint.account_ids.is_empty() {
             (write.has_expired, self.envelope_log.unstored_bytes.captured) = (true, 0);
@@ -308,8 +308,8 @@ impl CheckpointWrite {
         if run_number > 0 {
             self.write_run(run_number, state, writer)?;
         }
-        let uses_file = run_number > 0 && self.accounts.len() >= self.min_file_account_count;
-        write_accounts(self.accounts, uses_file, (self.range, self.child_range), state, writer)?;
+        let uses_file = run_number > 0 && self.accounts.count_accounts() >= self.min_file_account_count;
+        write_accounts(&self.accounts, uses_file, (self.range, self.child_range), state, writer)?;
         for (key, value) in self.records.iter().chain(&self.shard_keys) {
             match value {
                 Some(value) => writer.put(key, value.clone()),

@@ -7,13 +7,13 @@
 mod file;
 mod salvage;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{AccountId, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
-use ruvo_storage::{FullDiskAction, StorageError, StoredFile};
+use ruvo_storage::{FullDiskAction, StorageError, StoredFile, prefetch};
 
 use self::file::{AccountFileReader, AccountFileWriter, build_format_error};
 pub use self::salvage::{count_outdated_accounts, merge_account_pair, unpack_accounts};
@@ -25,8 +25,40 @@ pub const MIN_FILE_ACCOUNT_COUNT: usize = 256;
 /// A new file includes the previous one unless that is this many times larger. So a shard has few files, and they take at
 /// most twice the space of the oldest.
 const MIN_SIZE_RATIO: u64 = 2;
-/// The encoded accounts share allocations of this size.
-const ENCODING_BUFFER_BYTES: usize = 256 << 10;
+/// A file prefetches the account that it will add this many accounts later.
+const PREFETCH_DISTANCE: usize = 8;
+/// The memory that [`EncodedAccounts`] reserves for an account, which suffices for three devices.
+const EXPECTED_ACCOUNT_BYTES: usize = 192;
+
+/// The accounts of a checkpoint. Each is encoded while its record is in the CPU's caches, and takes a quarter of the record's memory.
+pub struct EncodedAccounts {
+    values: Vec<u8>,
+    /// Where each account is in `values`.
+    spans: Vec<(AccountId, Range<usize>)>,
+}
+
+impl EncodedAccounts {
+    pub fn with_capacity(account_count: usize) -> Self {
+        Self {
+            values: Vec::with_capacity(account_count * EXPECTED_ACCOUNT_BYTES),
+            spans: Vec::with_capacity(account_count),
+        }
+    }
+
+    pub fn count_accounts(&self) -> usize {
+        self.spans.len()
+    }
+
+    pub fn add_account(&mut self, account_id: AccountId, record: &AccountRecord) {
+        let start = self.values.len();
+        record.encode_raw(&mut self.values);
+        self.spans.push((account_id, start..self.values.len()));
+    }
+
+    fn list_accounts(&self) -> impl Iterator<Item = (AccountId, &[u8])> {
+        self.spans.iter().map(|(account_id, span)| (*account_id, &self.values[span.clone()]))
+    }
+}
 
 /// Each file with its key, oldest first.
 type AccountFiles = Vec<(Bytes, StoredFile)>;
@@ -63,21 +95,23 @@ pub fn scan_accounts(
 /// Stores `accounts` of the shard with `range`, as a file if `uses_file` and the disk has space. In a split, the child with
 /// `child_range` shares all files.
 pub fn write_accounts(
-    mut accounts: Vec<(AccountId, AccountRecord)>,
-    uses_file: bool,
+    accounts: &EncodedAccounts,
+    mut uses_file: bool,
     (range, child_range): (HashRange, Option<HashRange>),
     state: &StateReader,
     writer: &mut StateWriter,
 ) -> Result<(), StorageError> {
     let mut files = list_account_files(state, range)?;
     if uses_file {
-        match write_file(&accounts, range, &mut files, state, writer) {
-            Err(error) if error.is_disk_full() => {}
-            result => result.map(|()| accounts.clear())?,
+        match write_file(accounts, range, &mut files, state, writer) {
+            Err(error) if error.is_disk_full() => uses_file = false,
+            result => result?,
         }
     }
-    for (account_id, record) in accounts {
-        writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
+    if !uses_file {
+        for (account_id, value) in accounts.list_accounts() {
+            writer.put(&Table::Account.build_account_key(account_id), value.to_vec());
+        }
     }
     for (child_range, (number, (_, file))) in child_range.into_iter().cycle().zip((0..).zip(files)) {
         writer.put_file(&Table::AccountFile.build_number_key(child_range, number), file);
@@ -88,7 +122,7 @@ pub fn write_accounts(
 /// Replaces the keys of accounts and the last of `files` with a file that also has `accounts`. After an error,
 /// `files` and `writer` are unchanged.
 fn write_file(
-    accounts: &[(AccountId, AccountRecord)],
+    accounts: &EncodedAccounts,
     range: HashRange,
     files: &mut AccountFiles,
     state: &StateReader,
@@ -99,17 +133,10 @@ fn write_file(
         parse_account_key(key).map(|account_id| keyed_accounts.push((account_id, value)))
     })?;
     keyed_accounts.retain(|(account_id, _)| range.contains(account_id.shard_hash()));
-    let mut buffer = BytesMut::new();
-    let encoded_accounts = accounts.iter().map(|(account_id, record)| {
-        if buffer.capacity() < ENCODING_BUFFER_BYTES / 64 {
-            buffer.reserve(ENCODING_BUFFER_BYTES);
-        }
-        record.encode_raw(&mut buffer);
-        (*account_id, buffer.split().freeze())
-    });
-    let mut new_accounts: Vec<(_, Bytes)> = encoded_accounts.chain(keyed_accounts.iter().cloned()).collect();
+    let keyed_values = keyed_accounts.iter().map(|(account_id, value)| (*account_id, &value[..]));
+    let mut new_accounts = Vec::from_iter(accounts.list_accounts().chain(keyed_values));
     // The sort is stable, so a modified account precedes its key.
-    new_accounts.sort_by_key(|(account_id, _)| *account_id);
+    new_accounts.sort_by_key(|(account_id, _)| u128::from_be_bytes(account_id.0));
     new_accounts.dedup_by_key(|(account_id, _)| *account_id);
 
     let (mut kept_count, mut length) = (files.len(), new_accounts.iter().map(|it| it.1.len() as u64).sum::<u64>());
@@ -118,12 +145,17 @@ fn write_file(
     }
     let mut merge = FileMerge::open(&files[kept_count..], range, AccountId([0; 16]))?;
     let mut file = AccountFileWriter(state.create_file(FullDiskAction::Fail));
-    let mut add_account = |account_id, value: Bytes| file.add_account(account_id, &value).map(ControlFlow::Continue);
-    for (account_id, value) in new_accounts {
-        _ = merge.visit_until(Some(account_id), &mut add_account)?;
-        _ = add_account(account_id, value)?;
+    let copy_older_accounts = |merge: &mut FileMerge, file: &mut AccountFileWriter, end_id| {
+        let mut add_account =
+            |account_id, value: Bytes| file.add_account(account_id, &value).map(ControlFlow::Continue);
+        merge.visit_until(end_id, &mut add_account).map(drop)
+    };
+    for (index, &(account_id, value)) in new_accounts.iter().enumerate() {
+        new_accounts.get(index + PREFETCH_DISTANCE).into_iter().for_each(|(_, value)| prefetch(*value));
+        copy_older_accounts(&mut merge, &mut file, Some(account_id))?;
+        file.add_account(account_id, value)?;
     }
-    _ = merge.visit_until(None, &mut add_account)?;
+    copy_older_accounts(&mut merge, &mut file, None)?;
     let file = file.0.finish()?;
 
     keyed_accounts.iter().for_each(|(account_id, _)| writer.delete(&Table::Account.build_account_key(*account_id)));

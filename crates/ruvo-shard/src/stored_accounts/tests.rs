@@ -27,9 +27,15 @@ fn draw_accounts(max_count: usize, random: &mut ChaCha8Rng) -> Model {
     (0..random.random_range(1..=max_count)).map(|_| draw_account(random)).collect()
 }
 
+fn encode_accounts(accounts: &Model) -> EncodedAccounts {
+    let mut encoded = EncodedAccounts::with_capacity(accounts.len());
+    accounts.iter().for_each(|(&account_id, record)| encoded.add_account(account_id, record));
+    encoded
+}
+
 fn commit_accounts(state: &StateReader, accounts: &Model, uses_file: bool, range: HashRange) {
-    let accounts = Vec::from_iter(accounts.clone());
-    let write = move |state: &_, writer: &mut _| write_accounts(accounts, uses_file, (range, None), state, writer);
+    let accounts = encode_accounts(accounts);
+    let write = move |state: &_, writer: &mut _| write_accounts(&accounts, uses_file, (range, None), state, writer);
     state.commit_rewrite(Box::new(write)).unwrap();
 }
 
@@ -69,9 +75,9 @@ fn half_of_a_split_ignores_the_other_accounts_and_drops_them_at_a_merge() {
         let (mut random, state) =
             (ChaCha8Rng::seed_from_u64(1), StateReader::new_standalone(Arc::new(MemoryStore::default())));
         let mut model = Model::from_iter((0..8).flat_map(|_| draw_accounts(500, &mut random)));
-        let (accounts, ranges) = (Vec::from_iter(model.clone()), (HashRange::FULL, Some(HALVES[1])));
+        let (accounts, ranges) = (encode_accounts(&model), (HashRange::FULL, Some(HALVES[1])));
         state
-            .commit_rewrite(Box::new(move |state, writer| write_accounts(accounts, true, ranges, state, writer)))
+            .commit_rewrite(Box::new(move |state, writer| write_accounts(&accounts, true, ranges, state, writer)))
             .unwrap();
         model.retain(|account_id, _| half.contains(account_id.shard_hash()));
         assert!(read_accounts(&state, half, &[]).unwrap() == model);

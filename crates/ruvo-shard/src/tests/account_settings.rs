@@ -211,7 +211,7 @@ fn check_deleted_account(uses_runs: bool) {
     let Some(ShardEvent::ForwardApplied(ack)) = forward_outbox(&mut shard, &mut destination).pop() else {
         panic!("no ack")
     };
-    shard.apply(command::Kind::RecordProgress(ack));
+    shard.apply(command::Kind::RecordProgress(*ack));
     assert_eq!(shard.shard.outbox().operation_count(), 0);
     assert_eq!(destination.read_bodies(&recipient, 0).unwrap(), ["goodbye"]);
 }

@@ -33,7 +33,7 @@ impl Fixture {
     fn forward_send(&mut self, send_sequence: u64, index: usize) -> ForwardAck {
         let batch = self.shards[0].shard.build_forward_batch(RANGES[index].first, send_sequence - 1, 1, NodeId(0));
         match self.shards[index].apply(command::Kind::ApplyForward(batch.unwrap())).pop() {
-            Some(ShardEvent::ForwardApplied(ack)) => ack,
+            Some(ShardEvent::ForwardApplied(ack)) => *ack,
             other => panic!("expected an acknowledgement, got {other:?}"),
         }
     }

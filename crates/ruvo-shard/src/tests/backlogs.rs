@@ -99,7 +99,7 @@ impl Fixture {
     fn apply_batch(&mut self, batch: ForwardBatch) -> Option<ForwardAck> {
         let event = self.destination.apply(command::Kind::ApplyForward(batch)).pop()?;
         let ShardEvent::ForwardApplied(ack) = event else { panic!("expected an acknowledgement, got {event:?}") };
-        Some(ack)
+        Some(*ack)
     }
 
     /// Returns the completions that are then possible.

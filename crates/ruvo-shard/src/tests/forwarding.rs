@@ -36,7 +36,7 @@ impl Fixture {
 
     pub fn apply_batch(&mut self, batch: &ForwardBatch) -> Option<ForwardAck> {
         match self.destination.apply(command::Kind::ApplyForward(batch.clone())).pop()? {
-            ShardEvent::ForwardApplied(ack) => Some(ack),
+            ShardEvent::ForwardApplied(ack) => Some(*ack),
             other => panic!("expected an acknowledgement, got {other:?}"),
         }
     }

@@ -173,7 +173,7 @@ impl Fixture {
         if logs_answer {
             let source = &mut self.shards[index];
             source.shard.record_backlog_answer(&ack);
-            source.apply(command::Kind::RecordProgress(ack));
+            source.apply(command::Kind::RecordProgress(*ack));
             let backlog = source.shard.outbox().backlogs().find_backlog(first_hash);
             let completion = backlog.and_then(|it| source.shard.build_page_completion(it, it.page_numbers().start));
             completion.into_iter().for_each(|it| _ = source.apply(command::Kind::CompleteBacklogPage(it)));

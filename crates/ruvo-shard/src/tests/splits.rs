@@ -68,7 +68,7 @@ fn each_half_forwards_the_pending_sends_of_its_own_accounts() {
         else {
             panic!("the batch was not acknowledged");
         };
-        half.apply(command::Kind::RecordProgress(ack));
+        half.apply(command::Kind::RecordProgress(*ack));
         assert_eq!((half.build_ack(sender).pending_sequences, half.shard.outbox().operation_count()), (vec![], 0));
     }
     assert_eq!(destination.read_bodies(&recipient, 0).unwrap(), ["a", "c", "b"]);
