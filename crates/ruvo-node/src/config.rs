@@ -138,7 +138,7 @@ impl Default for NodeOptions {
             max_connection_count: 1_000_000,
             cache_bytes: None,
             account_cache_capacity: None,
-            checkpoint_bytes: 48 << 20,
+            checkpoint_bytes: 96 << 20,
             checkpoint_delay: Duration::from_millis(1_500),
             max_checkpoint_interval: Duration::from_secs(30),
             merge_fan_in: 32,

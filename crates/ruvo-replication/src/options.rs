@@ -63,7 +63,7 @@ impl Default for Options {
             max_unwritten_bytes: 24 * MIB,
             max_applied_bytes_per_flush: 2 * MIB,
             max_append_bytes: MIB / 2,
-            checkpoint_distance_bytes: 128 * MIB,
+            checkpoint_distance_bytes: 256 * MIB,
             max_retained_wal_bytes: 1024 * MIB,
             max_retained_entry_count: 1 << 20,
             snapshot_chunk_bytes: MIB,

@@ -23,6 +23,9 @@ const REBUILD_RETENTION_FACTOR: usize = 8;
 /// Each snapshot that outlasts the retained WAL doubles that, up to this many times.
 const MAX_RETENTION_DOUBLING_COUNT: u32 = 3;
 
+/// A node with a low disk limits its checkpoint distance, and the WAL that it keeps for lagging replicas, to this.
+const MAX_LOW_DISK_WAL_BYTES: u64 = 128 << 20;
+
 /// A commit index that no entry has carried to the WAL for this long is written by itself. After a restart it is the only
 /// proof that the last entries were committed, in case the other replicas lose them.
 const COMMIT_WRITE_DELAY_TICKS: u32 = 5;
@@ -216,8 +219,10 @@ impl Replica {
         // The other shards fill the WAL too, so without more of it, each transfer would end as the last one did.
         let wal_factor = factor << restart_count.unwrap_or(0).min(MAX_RETENTION_DOUBLING_COUNT);
         // The entries that a suspended replica lacks must not fill this disk too.
-        let space_limit =
-            if context.has_disk_space(context.node_id) { u64::MAX } else { options.checkpoint_distance_bytes };
+        let (checkpoint_distance, space_limit) = match context.has_disk_space(context.node_id) {
+            true => (options.checkpoint_distance_bytes, u64::MAX),
+            false => std::array::repeat(options.checkpoint_distance_bytes.min(MAX_LOW_DISK_WAL_BYTES)).into(),
+        };
         let max_wal_bytes = options.max_retained_wal_bytes.min(space_limit).saturating_mul(wal_factor as u64);
         let max_entry_count = options.max_retained_entry_count.saturating_mul(factor);
         let mut index = log.find_last_old_index(|record| is_older_than(record, max_wal_bytes));
@@ -227,7 +232,7 @@ impl Replica {
         }
         let index = index.max(self.replicated_index).min(self.checkpoint.position.index).min(self.durable_index());
 
-        let is_old = |record| is_older_than(record, options.checkpoint_distance_bytes);
+        let is_old = |record| is_older_than(record, checkpoint_distance);
         let is_entry_old = |index| log.get_location(index).is_some_and(|location| is_old(location.record));
         let needs_checkpoint = self.applied.position.index > self.checkpoint.position.index
             && is_entry_old(self.checkpoint.position.index + 1);
