@@ -93,10 +93,8 @@ impl GroupAdmission {
             Verdict::Unproven if !header.payload.is_membership_operation() => {}
             _ => return Ok(false),
         }
-        // The relay has checked each envelope whose key is missing, so each admits one operation of its sender.
         if let Some(needed) = needed
-            && !context.history.run(&context.store, |history| history.has_header(header))?
-            && context.store.undecryptable().take_authorization(header.device(), needed)?
+            && has_indirect_proof(context, header, needed)?
         {
             return Ok(true);
         }
@@ -109,6 +107,17 @@ impl GroupAdmission {
             Ok(history.has_header(header)? || history.precedes_damage(header)?)
         })
     }
+}
+
+/// Whether another envelope shows that the author of `header` had `authorization` when it wrote that.
+fn has_indirect_proof(context: &mut Context, header: &Header, authorization: GroupAuthorization) -> Result<bool> {
+    // The answer that closed a gap may have lacked an operation that another device of its author supplies later.
+    let had_gap = context.store.gaps().has_closed_gap(header.payload.identity.author)?;
+    let is_proven = context.history.run(&context.store, |history| {
+        Ok(history.has_header(header)? || (had_gap && history.precedes_checked_operation(header)?))
+    })?;
+    // The relay has checked each envelope whose key is missing, so each admits one operation of its sender.
+    Ok(is_proven || context.store.undecryptable().take_authorization(header.device(), authorization)?)
 }
 
 /// If `header` has the format from before logs, and its group has followed a log since the mailbox was applied, returns the right

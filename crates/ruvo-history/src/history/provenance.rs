@@ -3,7 +3,10 @@
 use ruvo_protocol::DeviceIndex;
 
 use super::History;
-use crate::{ConversationId, Header, HistoryError, Lane};
+use crate::{ConversationId, Dot, Header, HistoryError, Lane, OperationHandle};
+
+/// The deletes and no-ops that [`History::precedes_checked_operation`] skips.
+const MAX_SCANNED_COUNT: usize = 64;
 
 impl History<'_> {
     /// Returns [`Header::compute_hash`] of each sealed operation outside the private lane by a device of the local account
@@ -32,6 +35,16 @@ impl History<'_> {
     pub fn has_header(&mut self, header: &Header) -> Result<bool, HistoryError> {
         let records = self.load_dot(header.payload.conversation_id, header.dot())?;
         Ok(records.iter().any(|record| record.has_header(header)))
+    }
+
+    /// Whether `header` fills a hole, and the next stored message, edit or write of its stream is later. Those need a right.
+    pub fn precedes_checked_operation(&mut self, header: &Header) -> Result<bool, HistoryError> {
+        let (id, dot) = (header.payload.conversation_id, header.dot());
+        let counters = dot.counter..=Dot::MAX_COUNTER;
+        let records =
+            self.store.list_by_dot(id, dot.stream, counters, OperationHandle::default(), MAX_SCANNED_COUNT)?;
+        let next = records.iter().find(|record| record.header.payload.find_group_right().is_some());
+        Ok(next.is_some_and(|next| next.header.dot() != dot && header.position() < next.header.position()))
     }
 
     /// Returns whether the author of `header` had to send the operation to the local account, or `None` if a membership

@@ -1,5 +1,6 @@
 //! Which suppliers and keys a device accepts for an operation.
 
+mod former_members;
 mod key_cutoffs;
 
 use std::sync::Arc;

@@ -146,6 +146,14 @@ impl GapTable<'_> {
         self.0.execute(sql, (account_id.0, supplied_at)).map(drop)
     }
 
+    /// Whether a gap in the operations of all devices of `account_id` has ever closed.
+    pub fn has_closed_gap(&self, account_id: AccountId) -> Result<bool> {
+        self.0.query_value(
+            "SELECT EXISTS (SELECT 1 FROM correspondents WHERE account_id = ? AND supplied_at > 0)",
+            [account_id.0],
+        )
+    }
+
     /// Records that the relay or the recovery record has named `account_id`.
     pub fn add_named_correspondent(&self, account_id: AccountId) -> Result<()> {
         let sql = "INSERT INTO correspondents (account_id, supplied_at, is_named) VALUES (?, 0, 1)
