@@ -30,7 +30,7 @@ use super::History;
 use super::state::decode_state;
 use crate::group_log::GroupLog;
 use crate::membership::Membership;
-use crate::{ConversationId, GroupLogEntry, GroupRecordKind, HistoryError, Role, StoreError};
+use crate::{ConversationId, GroupLogEntry, GroupRecordKind, Header, HistoryError, Role, StoreError};
 
 /// How far a device has a group's log.
 #[derive(Clone, Debug)]
@@ -230,6 +230,13 @@ impl History<'_> {
         Ok(membership
             .log()
             .map_or_else(|| membership.has_role(account_id, Role::Member), |it| it.was_added(account_id)))
+    }
+
+    /// Whether the operation `header` needs a right at an entry that the device lacks.
+    pub fn lacks_named_entry(&mut self, Header { payload, .. }: &Header) -> Result<bool, HistoryError> {
+        let membership = self.load_membership(payload.conversation_id)?;
+        Ok(payload.find_group_right().is_some()
+            && payload.audience.last().into_iter().flatten().any(|id| !membership.contains(id)))
     }
 
     /// Returns the number of present and former members in the log of the conversation `id`, or 0 if it has none.

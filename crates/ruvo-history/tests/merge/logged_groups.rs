@@ -375,3 +375,23 @@ fn backup_repeats_no_leave_that_a_removal_has_completed_for_its_original() {
     group.upload_intent(&mut offline, 50).unwrap();
     assert_eq!(offline.open_history().list_members(group.id).unwrap().len(), 1);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the delete omits")]
+    fn delete_of_a_restored_message_reaches_a_former_member_that_has_its_first_copy() {
+        let ([mut admin, mut former], mut group) = Group::create(2);
+        let (id, handle) = (group.id, group.create_message(&mut admin, "text"));
+        let mut restored = restore_backup(&admin, &[handle]);
+        group.deliver(&mut admin, handle, 10, [&mut former]);
+        group.change_members(&mut admin, build_removal(&former), 20);
+
+        group.upload(&mut restored, handle, 30);
+        let message_id = restored.read_messages(id)[0].id;
+        let delete = create_pending(&mut restored, id, Change::Delete { message_id });
+        let readers = group.upload(&mut restored, delete, 40).0.recipients.readers;
+        assert!(readers.contains(&former.account_id()), "the delete omits the former member");
+    }
+}

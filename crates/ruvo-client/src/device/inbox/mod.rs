@@ -11,6 +11,7 @@
 
 mod deferral;
 mod keys;
+mod log_waits;
 mod pacing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -95,6 +96,8 @@ struct Batch {
     id: u64,
     cursor: StoredCursor,
     messages: Option<Vec<DecryptedMessage>>,
+    /// The logs whose missing entries its messages name, once they are decrypted and examined.
+    awaited_log_ids: Option<BTreeSet<GroupId>>,
 }
 
 impl Inbox {
@@ -123,7 +126,8 @@ impl Inbox {
 
     /// Whether the device will take another step without waiting for the relay.
     fn is_in_progress(&self) -> bool {
-        !self.batches.is_empty() || (self.can_start_batch() && self.stall_deadline.is_none())
+        (!self.batches.is_empty() && !self.is_batch_waiting_for_logs())
+            || (self.can_start_batch() && self.stall_deadline.is_none())
     }
 
     pub fn stall_deadline(&self) -> Option<Instant> {
@@ -180,23 +184,6 @@ impl Inbox {
         context.progress.olm_sequence = context.progress.stored_sequence();
         self.restart_catch_up();
         Some(resync)
-    }
-
-    pub(super) fn set_fetched_log_ids(&mut self, log_ids: BTreeSet<GroupId>) {
-        self.is_waiting_for_logs &= log_ids == self.fetched_log_ids;
-        self.fetched_log_ids = log_ids;
-    }
-
-    /// Whether `envelope` may need an entry that is being fetched. The history would buffer its operation, and show the
-    /// sender's later ones in other conversations first.
-    fn needs_fetched_log(&self, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> bool {
-        match envelope.authorization.map(|it| it.group_id) {
-            _ if self.fetched_log_ids.is_empty() => false,
-            // Supplied operations can be of any group, whose log shows their author's right.
-            _ if matches!(body_kind, Some(body::Kind::Olm(_))) => true,
-            // Only its first entry tells the group of an import's log.
-            log_id => log_id.is_some_and(|id| id.is_import() || self.fetched_log_ids.contains(&id)),
-        }
     }
 
     fn can_start_batch(&self) -> bool {
@@ -275,7 +262,8 @@ impl Inbox {
             self.passed_check_id = Some(check.remove());
         }
         context.has_more_work |= (self.can_start_batch() && self.stall_deadline.is_none())
-            || self.batches.front().is_some_and(|batch| batch.messages.is_some());
+            || (self.batches.front().is_some_and(|batch| batch.messages.is_some())
+                && !self.is_batch_waiting_for_logs());
         if self.has_caught_up() && !self.is_waiting_for_blocks {
             self.open_deferred_envelopes(context, sync)?;
         }
@@ -302,7 +290,8 @@ impl Inbox {
     ) -> Result<bool> {
         let (mut messages, mut stored_count) = (Vec::new(), 0);
         while stored_count < max_count
-            && let Some(batch) = self.batches.pop_front_if(|batch| batch.messages.is_some())
+            && self.prepare_first_batch(context)?
+            && let Some(batch) = self.batches.pop_front()
         {
             let (batch_messages, sequence) = (batch.messages.unwrap_or_default(), batch.cursor.sequence);
             sync.record_delivered_operations(context, &batch_messages);
@@ -361,7 +350,7 @@ impl Inbox {
         }
         let Some(cursor) = cursor else { return Ok(()) };
         let job = DecryptionJob { batch_id: rand::random(), tasks };
-        let mut batch = Batch { id: job.batch_id, cursor, messages: None };
+        let mut batch = Batch { id: job.batch_id, cursor, messages: None, awaited_log_ids: None };
         if job.is_trivial() {
             batch.messages = Some(job.run().messages);
         } else {

@@ -1,7 +1,7 @@
 //! Which suppliers and keys a device accepts for an operation.
 
-mod former_members;
 mod key_cutoffs;
+mod logged_groups;
 
 use std::sync::Arc;
 

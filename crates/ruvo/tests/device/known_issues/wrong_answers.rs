@@ -1,7 +1,7 @@
 //! Results, members, gaps and messages that differ from what happened.
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::group_helpers::trim_mailboxes;
+use crate::group_helpers::{build_add, trim_mailboxes};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
@@ -39,4 +39,23 @@ fn late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery() {
     run_sync_rounds(&[&friend, &recovered]);
     assert_eq!(friend.read_texts(group_id), ["first"]);
     assert!(!friend.has_gap(group_id), "the new group has a false gap");
+}
+
+#[test]
+#[should_panic(expected = "the admin's change is refused")]
+fn admin_changes_the_members_after_its_device_list_has_forked() {
+    let cluster = TestCluster::start();
+    let [member, added] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (lost, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let group_id = lost.upload(lost.create_group(&[])).conversation_id;
+    back_up_relay(&cluster);
+    lost.link_device(&cluster);
+    lost.publish(group_id, build_add(&member));
+    member.sync_once();
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&member, &recovered]);
+
+    let result = recovered.wait_for_acknowledgement(&recovered.submit(group_id, build_add(&added)).unwrap(), TIMEOUT);
+    assert!(result.is_ok(), "the admin's change is refused: {result:?}");
 }
