@@ -16,7 +16,7 @@ use crate::device::gap_state::{
 };
 use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
-use crate::store::tables::sync_peers::Peers;
+use crate::store::tables::sync_peers::{Peer, Peers};
 
 /// The devices that are named for one gap in one day, although they do not offer the whole group.
 const MAX_PARTIAL_SUPPLIER_COUNT: usize = 3;
@@ -191,7 +191,9 @@ impl HistorySync {
     ) -> Result<bool> {
         let outdated_at = opened_at.max(compute_past_time(context, ANSWER_TIMEOUT_MS));
         Ok(context.store.group_suppliers().load(id)?.iter().any(|(device, &requested_at)| {
-            requested_at > outdated_at && peers.get(device).is_some_and(|peer| peer.answered_at < requested_at)
+            // One that was named without an offer may be lost.
+            let is_awaited = |peer: &Peer| (opened_at + 1..requested_at).contains(&peer.answered_at);
+            requested_at > outdated_at && peers.get(device).is_some_and(is_awaited)
         }))
     }
 }

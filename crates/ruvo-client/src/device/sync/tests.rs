@@ -138,6 +138,23 @@ fn gap_in_a_large_group_names_ordinary_members_after_the_answer_timeout() {
 }
 
 #[test]
+fn supplier_that_has_never_answered_delays_no_offer() {
+    let Fixture { mut scripted, mut sync, admin, member, group_id, .. } = Fixture::with_other_members(30);
+    let context = &mut scripted.device.context;
+    sync.open_gap(context, GapRow::new(admin.account_id(), GapCause::Expiry, context.relay_time_ms - 1)).unwrap();
+    let silent_device = DeviceAddress { account_id: AccountId([0; 16]), ..member };
+    let requested_at = sync.schedule_request(context, silent_device, RequestState::Sent).unwrap();
+    context.store.group_suppliers().insert(group_id, silent_device, requested_at).unwrap();
+    let request_id = sync.schedule_request(context, member, RequestState::Sent).unwrap();
+    let offer = ReportedGaps { offered_complete_group_ids: vec![group_id.to_bytes()], ..ReportedGaps::default() };
+    assert!(context.store.sync_peers().record_answer(member, request_id, &offer).unwrap());
+
+    let mut peers = context.store.sync_peers().load_all().unwrap();
+    sync.review_group_suppliers(context, &mut peers).unwrap();
+    assert!(context.store.group_suppliers().load(group_id).unwrap().contains_key(&member));
+}
+
+#[test]
 fn restored_device_reports_its_gap_to_a_member_that_has_only_offered_their_group() {
     for is_offered in [false, true] {
         let Fixture { mut scripted, mut sync, member, group_id, .. } = Fixture::new();
