@@ -142,15 +142,14 @@ impl History<'_> {
         Ok(account_ids)
     }
 
-    /// Whether the pending operation `handle` is from a backup that precedes its group's import, and the device has no evidence
-    /// of what the original store did with it. Version 0.2.0 let the app cancel it.
+    /// Whether the pending operation `handle` is from a backup of version 0.2.0, which let the app cancel it, and the device has no
+    /// evidence of what the original store did with it.
     pub fn may_be_cancelled(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
         let header = self.load_record(handle)?.header;
-        let membership = self.load_membership(header.payload.conversation_id)?;
-        Ok(membership.log_choice().is_some()
+        let state = self.load_conversation(header.payload.conversation_id)?.state.imports.as_ref();
+        Ok(state.is_some_and(|state| handle.0 <= state.last_converted_handle)
             && header.placement.keeps_views
             && header.placement.reserved_timestamp == 0
-            && header.payload.audience.first().is_some_and(|view| membership.find_log(view).is_none())
             && self.find_sealed_copy(&header)?.is_none()
             && self.find_failure_code(&header)?.is_none())
     }
@@ -278,7 +277,8 @@ impl History<'_> {
     fn mark_imported(&mut self, id: ConversationId) -> Result<(), StoreError> {
         let records = self.rewind_pending_operations(id)?;
         self.edit_log_state(id)?;
-        self.edit_conversation(id)?.imports = Some(wire::ImportState::default());
+        let last_converted_handle = records.iter().map(|record| record.handle.0).max().unwrap_or(0);
+        self.edit_conversation(id)?.imports = Some(wire::ImportState { last_converted_handle, ..Default::default() });
         self.replace_imported_membership(id)?;
         self.convert_pending_operations(id, records)?;
         for (stream, _) in self.store.list_streams(id, None)?.into_iter().filter(|it| it.0.lane == Lane::Control) {

@@ -285,3 +285,17 @@ fn import_is_contested_until_the_device_can_check_one_that_omits_a_member() {
     stale.device.sync_from(&mut admin.device);
     assert!(!is_contested(&mut stale) && !stale.lists_member(id, removed.id()));
 }
+
+#[test]
+fn only_a_restored_operation_in_the_old_format_may_be_cancelled() {
+    let ([mut admin], id) = create_old_group(1);
+    let old_handle = create_pending(&mut admin.device, id, Change::Send(Content::from_text("old")));
+    admin.device.open_history().start_import(id).unwrap();
+    let handles = [old_handle, create_pending(&mut admin.device, id, Change::Send(Content::from_text("new")))];
+    assert!(!admin.device.open_history().may_be_cancelled(old_handle).unwrap());
+
+    admin.device.local_device.incarnation += 1;
+    let mut history = admin.device.open_history();
+    handles.iter().for_each(|&handle| history.reissue(handle).unwrap());
+    assert_eq!(handles.map(|handle| history.may_be_cancelled(handle).unwrap()), [true, false]);
+}
