@@ -120,17 +120,23 @@ pub(crate) struct Budgets {
     pub snapshot_bytes: i64,
     /// The multiple of `snapshot_bytes_per_second` that the last tick has added.
     pub snapshot_rate_factor: u64,
+    /// Whether the WAL has been slow since the running transfers began. Until then, their rate doubles at each tick.
+    pub has_found_rate_limit: bool,
     pub incoming_snapshot_count: usize,
 }
 
 impl Budgets {
     /// Adds a tick's bytes for snapshots. Their rate rises while they use it all, and halves when it may delay the WAL.
     pub fn replenish_snapshot_bytes(&mut self, wal_latency: Duration, options: &Options) {
+        let (is_wal_slow, has_transfer) =
+            (wal_latency > MAX_WAL_LATENCY_OF_FAST_SNAPSHOTS, self.incoming_snapshot_count > 0);
+        self.has_found_rate_limit =
+            has_transfer && (self.has_found_rate_limit || (is_wal_slow && self.snapshot_rate_factor > 1));
         let factor = match self.snapshot_rate_factor {
-            factor if wal_latency > MAX_WAL_LATENCY_OF_FAST_SNAPSHOTS || self.incoming_snapshot_count == 0 => {
-                factor / 2
-            }
-            factor => factor + u64::from(self.snapshot_bytes < 0),
+            factor if is_wal_slow || !has_transfer => factor / 2,
+            factor if self.snapshot_bytes >= 0 => factor,
+            factor if self.has_found_rate_limit => factor + 1,
+            factor => factor * 2,
         };
         self.snapshot_rate_factor = factor.min(options.max_snapshot_rate_factor).max(1);
         let tick_bytes = (options.snapshot_bytes_per_second as f64 * options.tick_interval.as_secs_f64()) as i64;
@@ -236,5 +242,16 @@ mod tests {
             [run_ticks(5, 1, 1), run_ticks(30, -1, 1), run_ticks(1, -1, 20), run_ticks(9, -1, 20)],
             [1, 16, 8, 1]
         );
+    }
+
+    #[test]
+    fn snapshot_rate_doubles_only_until_it_has_slowed_the_wal() {
+        let mut budgets = Budgets { incoming_snapshot_count: 1, snapshot_rate_factor: 1, ..Budgets::default() };
+        let factors = [20, 1, 1, 1, 20, 1, 1].map(|wal_latency_ms| {
+            budgets.snapshot_bytes = -1;
+            budgets.replenish_snapshot_bytes(Duration::from_millis(wal_latency_ms), &Options::default());
+            budgets.snapshot_rate_factor
+        });
+        assert_eq!(factors, [1, 2, 4, 8, 4, 5, 6]);
     }
 }
