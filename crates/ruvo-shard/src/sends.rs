@@ -261,6 +261,11 @@ impl Shard {
             && device.sends.incarnation == origin.incarnation
             && trim.sequence <= device.mailbox.last_sequence()
         {
+            let trimmed_count = trim.sequence.saturating_sub(device.mailbox.trimmed_sequence());
+            self.checkpoint
+                .merge_schedule
+                .drain
+                .record_trim(trimmed_count, device.mailbox.last_sequence() - trim.sequence);
             device.mailbox.trim(&mut self.envelope_log, trim.sequence);
         }
         Ok(())

@@ -50,7 +50,10 @@ impl ShardsView<'_> {
         let start = merges.last_shard_id.map_or(Bound::Unbounded, Bound::Excluded);
         let job = [start, Bound::Unbounded].into_iter().find_map(|start| {
             let mut replicas = replicas.range_mut((start, Bound::Unbounded));
-            replicas.find_map(|(&shard_id, replica)| Some((shard_id, replica.shard.prepare_merge(limits)?)))
+            replicas.find_map(|(&shard_id, replica)| {
+                let is_deferred = replica.shard.poll_merge_deferral(self.context.now.instant) && spare_bytes > 0;
+                (!is_deferred).then(|| replica.shard.prepare_merge(limits)).flatten().map(|job| (shard_id, job))
+            })
         });
         let Some((shard_id, job)) = job else { return };
         (merges.is_running, merges.last_shard_id) = (true, Some(shard_id));

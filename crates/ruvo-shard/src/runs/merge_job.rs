@@ -4,11 +4,13 @@
 //! what the job has read.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use ruvo_protocol::HashRange;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{FullDiskAction, StorageError, StoredFile};
 
+use super::drain::DrainDetector;
 use super::merge::merge_runs;
 use super::policy::{
     MergeLimits, RunSummary, select_expired_runs, select_overdue_run, select_small_runs, select_sparse_run,
@@ -30,6 +32,7 @@ const MAX_MEASUREMENT_INTERVAL_MS: u64 = 300_000;
 
 /// When a shard needs a [`MergeJob`].
 pub struct MergeSchedule {
+    pub drain: DrainDetector,
     is_due: bool,
     /// The `expired_period` of the last job.
     expired_period: u64,
@@ -97,6 +100,7 @@ enum Change {
 impl Default for MergeSchedule {
     fn default() -> Self {
         Self {
+            drain: DrainDetector::default(),
             is_due: true,
             expired_period: 0,
             trim_count: 0,
@@ -116,6 +120,11 @@ impl MergeSchedule {
 }
 
 impl Shard {
+    /// Returns whether a device is fetching a backlog, so that merges should wait unless the disk lacks space.
+    pub fn poll_merge_deferral(&mut self, now: Instant) -> bool {
+        self.checkpoint.merge_schedule.drain.poll_deferral(now)
+    }
+
     /// Returns a job if the store has changed, a period has expired or a step of the scrub is due since the last one. Pass
     /// its result to [`Self::complete_merge`].
     pub fn prepare_merge(&mut self, limits: MergeLimits) -> Option<MergeJob> {

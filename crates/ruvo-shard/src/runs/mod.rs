@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod cursor;
+mod drain;
 pub mod group;
 mod index;
 mod lookup;
