@@ -75,7 +75,7 @@ impl Replica {
 
     /// Whether this follower drops appends before its suspension starts, since that delay could use up the WAL's reserve.
     pub fn lacks_wal_space(&self, context: &Context) -> bool {
-        context.is_disk_full
+        (context.is_disk_full || context.disk_reserve.free_bytes < context.disk_reserve.non_full_bytes)
             && context.storage.wal.is_exhausted()
             && self.has_quorum_with_space()
             && self.membership.active.range().is_some()

@@ -5,7 +5,7 @@
 //! by trimming. The keyspace therefore has a strategy that never merges, and one thread here applies the real one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use fjall::compaction::Leveled;
@@ -51,6 +51,8 @@ struct Compactor {
     deleted_count: AtomicUsize,
     reclamation_due_at: Mutex<Instant>,
     lacks_space: AtomicBool,
+    /// The free space at the last step.
+    last_available_bytes: AtomicU64,
     has_replaced_files: AtomicBool,
     is_erasure_due: AtomicBool,
 }
@@ -64,7 +66,8 @@ impl CompactionThread {
     pub fn spawn(writer: Arc<KeyspaceWriter>) -> Result<Self> {
         let compactor = Arc::new(Compactor::new(writer));
         let shared_compactor = Arc::clone(&compactor);
-        let run_step = move || match read_disk_space(&compactor.writer.path).and_then(|space| compactor.run_step(space))
+        let run_step = move || match read_disk_space(&compactor.writer.path)
+            .and_then(|space| compactor.run_step_unless_filling(space))
         {
             Ok(has_compacted) => Ok(if has_compacted { Duration::ZERO } else { CHECK_INTERVAL }),
             // Another writer took the space. The delay is random, as that may be another node's compaction.
@@ -105,6 +108,7 @@ impl Compactor {
             writer,
             reclamation_due_at: Mutex::new(Instant::now()),
             lacks_space: AtomicBool::new(false),
+            last_available_bytes: AtomicU64::new(0),
             has_replaced_files: AtomicBool::new(false),
             is_erasure_due: AtomicBool::new(false),
         }
@@ -114,6 +118,13 @@ impl Compactor {
     fn is_lagging(&self) -> bool {
         let lacks_space = self.lacks_space.load(Ordering::Relaxed);
         self.keyspace.tree.l0_run_count() >= if lacks_space { MAX_STORABLE_RUN_COUNT } else { MAX_LEVEL_0_RUN_COUNT }
+    }
+
+    /// Like [`Self::run_step`], unless an eighth of the free space has gone since the last call. The rest could then go during a
+    /// flush, which would block every commit, also those that delete data.
+    fn run_step_unless_filling(&self, space: DiskSpace) -> Result<bool> {
+        let last_bytes = self.last_available_bytes.swap(space.available_bytes, Ordering::Relaxed);
+        if space.available_bytes < last_bytes / 8 * 7 { Ok(false) } else { self.run_step(space) }
     }
 
     /// Runs at most one compaction, and returns whether it did.
@@ -273,6 +284,17 @@ mod tests {
         run_steps(&compactor, 24_000_000).unwrap();
         assert!(compactor.keyspace.tree.l0_run_count() <= 1);
         assert!(sum_table_bytes(&compactor) < 11_000_000, "the replaced tables remain");
+    }
+
+    #[test]
+    fn compaction_waits_while_the_disk_fills() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        compactor.last_available_bytes.store(TOTAL_BYTES, Ordering::Relaxed);
+        let results = [60_000_000, 30_000_000, 29_000_000].map(|available_bytes| {
+            compactor.run_step_unless_filling(DiskSpace { available_bytes, total_bytes: TOTAL_BYTES }).unwrap()
+        });
+        assert_eq!(results, [false, false, true]);
     }
 
     #[test]
