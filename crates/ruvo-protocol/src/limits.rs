@@ -22,6 +22,8 @@ pub const SEND_WINDOW: u64 = 1_024;
 pub const EXTENDED_SEND_WINDOW: u64 = 1 << 19;
 /// The unanswered requests of one connection.
 pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
+/// The unanswered group changes of one account. Each can delay every shard, and its recipients are charged only afterwards.
+pub const MAX_PENDING_CHANGE_COUNT: u32 = 2;
 /// The same for those in a `RequestBatch`.
 pub const MAX_BATCHED_REQUEST_COUNT: usize = 8_192;
 /// The recipient lists that one device stores on its home shard.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use prost::Message;
-use ruvo_protocol::limits::{MAX_BATCHED_REQUEST_COUNT, MAX_PENDING_REQUEST_COUNT};
+use ruvo_protocol::limits::{MAX_BATCHED_REQUEST_COUNT, MAX_PENDING_CHANGE_COUNT, MAX_PENDING_REQUEST_COUNT};
 use ruvo_protocol::wire::{Error, ErrorCode, Request, RequestBatch, Response, client_message, request, response};
 use web_time::Instant;
 
@@ -36,6 +36,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_group_change(&self) -> bool {
+        matches!(self.request.kind, Some(request::Kind::AppendGroupLog(_)))
+    }
+
     /// Whether it is due, and may be part of a batch.
     fn is_batchable(&self, now: Instant) -> bool {
         matches!(self.request.kind, Some(request::Kind::GetDeviceList(_) | request::Kind::ClaimPrekeys(_)))
@@ -157,14 +161,19 @@ impl Requests {
     pub fn write_requests(&mut self, frame: &mut FrameBuilder, now: Instant) {
         self.write_batch(frame, now);
         let window_sizes = self.compute_window_sizes();
+        // The relay would refuse further ones, and their backoff would leave it idle.
+        let mut change_count =
+            self.iterate_window().filter(|it| it.is_transmitted && it.is_group_change()).count() as u32;
         for entry in self.queues.iter_mut().zip(window_sizes).flat_map(|(queue, size)| queue.iter_mut().take(size)) {
             entry.retry_at = entry.retry_at.filter(|&retry_at| retry_at > now);
-            if !entry.is_transmitted && entry.retry_at.is_none() {
+            let is_allowed = change_count < MAX_PENDING_CHANGE_COUNT || !entry.is_group_change();
+            if !entry.is_transmitted && entry.retry_at.is_none() && is_allowed {
                 if !frame.try_reserve(entry.request.encoded_len()) {
                     return;
                 }
                 frame.push(client_message::Kind::Request(entry.request.clone()));
                 entry.is_transmitted = true;
+                change_count += u32::from(entry.is_group_change());
             }
         }
     }

@@ -154,6 +154,11 @@ pub(crate) fn bind_address(address: DeviceAddress) -> ([u8; 16], u32) {
     (address.account_id.0, address.device_index.0)
 }
 
+/// Returns the two parameters that the rows after `address` exceed, or with `None` all rows.
+pub(crate) fn bind_lower_bound(address: Option<DeviceAddress>) -> ([u8; 16], i64) {
+    address.map_or(([0; 16], -1), |address| (address.account_id.0, address.device_index.0.into()))
+}
+
 /// Parses the column `index`, which is an envelope's `group_authorization` or NULL.
 fn read_authorization(
     row: &rusqlite::Row<'_>,

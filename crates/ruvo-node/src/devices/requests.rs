@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use prost::Message;
 use ruvo_protocol::limits::{
     MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
-    MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
+    MAX_PENDING_CHANGE_COUNT, MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES,
+    MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
 use ruvo_protocol::{
@@ -35,8 +36,6 @@ use crate::timing::REQUEST_TIMEOUT;
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// The memory of an unanswered request, apart from its fields.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
-/// The unanswered group changes of one account. Each can delay every shard, and its recipients are charged only afterwards.
-const MAX_PENDING_CHANGE_COUNT: u32 = 2;
 /// What a peek or a list of senders counts toward the rate limit of bytes, since it reads earlier envelopes too.
 const PEEK_COST_BYTES: usize = 256 << 10;
 /// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.

@@ -45,6 +45,21 @@ fn requests_for_an_unavailable_shard_take_turns_and_delay_no_new_ones() {
     assert!(take_request_ids(&mut fixture).is_superset(&new_ids));
 }
 
+#[test]
+fn group_changes_wait_for_the_answers_to_earlier_ones_and_delay_no_other_request() {
+    let mut fixture = Fixture::start_logged_in(false);
+    let change_ids = [(); 4].map(|()| fixture.session.send_request(request::Kind::AppendGroupLog(Default::default())));
+    let mut expected_ids = queue_requests(&mut fixture, 1);
+    expected_ids.extend(&change_ids[..2]);
+    assert_eq!(take_request_ids(&mut fixture), expected_ids);
+    for (index, kind) in
+        [None, Some(response::Kind::Error(Error::new(ErrorCode::Unavailable, "")))].into_iter().enumerate()
+    {
+        fixture.receive(Server::Response(Response { request_id: change_ids[index], kind }));
+        assert_eq!(take_request_ids(&mut fixture), [change_ids[index + 2]].into());
+    }
+}
+
 fn log_in_with_batches(fixture: &mut Fixture) {
     fixture.wait_for_connect();
     fixture.answer_challenge();

@@ -86,7 +86,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
                 self.context.has_more_work = true;
                 return self.sealer.finish(self.context);
             }
-            if self.outbox.window.end_pass_if_full(self.blocked_lanes.len(), self.now) {
+            if self.outbox.window.end_pass_if_full(self.now) {
                 break;
             }
             if self.import_group(&entry)? {
@@ -100,9 +100,11 @@ impl<'a, 'session> UploadPass<'a, 'session> {
                 && self.upload_entry(&entry)?
             {
                 sent_count += 1;
-                self.outbox.window.record_progress(self.blocked_lanes.len());
+                self.outbox.window.record_progress();
             } else {
-                self.blocked_lanes.insert(lane);
+                if self.blocked_lanes.insert(lane) {
+                    self.outbox.window.record_wait(entry.intent_id.is_some());
+                }
                 self.block_group(&entry)?;
             }
         }

@@ -7,6 +7,8 @@ use web_time::{Duration, Instant};
 
 /// Each has about one request in flight.
 const MIN_LENGTH: usize = 128;
+/// What a waiting intent counts for. The relay takes only two changes at a time, and each answer causes a pass.
+const INTENT_WEIGHT: usize = 16;
 /// The window doubles after this time without a step, or after this many passes that send nothing.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_STALLED_PASS_COUNT: usize = 32;
@@ -15,12 +17,15 @@ const MAX_STALLED_PASS_COUNT: usize = 32;
 pub struct UploadWindow {
     doubling_count: u32,
     stalled_pass_count: usize,
+    /// The weight of the conversations that wait in the current pass.
+    waiting_count: usize,
     /// Set if the last pass has stopped at the end of the window.
     deadline: Option<Instant>,
 }
 
 impl UploadWindow {
     pub fn start_pass(&mut self, now: Instant) {
+        self.waiting_count = 0;
         if self.deadline.take().is_some_and(|deadline| deadline <= now)
             || self.stalled_pass_count >= MAX_STALLED_PASS_COUNT
         {
@@ -28,17 +33,22 @@ impl UploadWindow {
         }
     }
 
-    /// Takes note of an entry that was sent after `waiting_count` conversations that wait.
-    pub fn record_progress(&mut self, waiting_count: usize) {
+    /// Takes note of the first entry of a conversation that waits.
+    pub fn record_wait(&mut self, is_intent: bool) {
+        self.waiting_count += if is_intent { INTENT_WEIGHT } else { 1 };
+    }
+
+    /// Takes note of an entry that was sent.
+    pub fn record_progress(&mut self) {
         self.stalled_pass_count = 0;
-        if waiting_count < MIN_LENGTH {
+        if self.waiting_count < MIN_LENGTH {
             self.doubling_count = 0;
         }
     }
 
-    /// Returns whether the pass ends after `waiting_count` conversations that wait.
-    pub fn end_pass_if_full(&mut self, waiting_count: usize, now: Instant) -> bool {
-        let is_full = waiting_count >= MIN_LENGTH << self.doubling_count;
+    /// Returns whether the pass must end.
+    pub fn end_pass_if_full(&mut self, now: Instant) -> bool {
+        let is_full = self.waiting_count >= MIN_LENGTH << self.doubling_count;
         if is_full {
             // The pass may have started long ago.
             self.deadline = Some(now.max(Instant::now()) + IDLE_TIMEOUT);

@@ -235,9 +235,10 @@ impl HistorySync {
         if self.cutoffs.has_no_transfers || !uplink.has_sync_capacity() {
             return Ok(());
         }
-        let (peers, mut completed_count) = (context.store.key_cutoffs().list_transfer_peers()?, 0);
-        self.cutoffs.has_no_transfers = peers.is_empty();
-        for peer in peers {
+        let (mut last_peer, mut completed_count) = (None, 0);
+        self.cutoffs.has_no_transfers = true;
+        while let Some(peer) = context.store.key_cutoffs().find_transfer_peer(last_peer)? {
+            (last_peer, self.cutoffs.has_no_transfers) = (Some(peer), false);
             if completed_count == MAX_STEP_COUNT {
                 context.has_more_work = true;
                 break;
@@ -251,7 +252,9 @@ impl HistorySync {
                     Reachability::Unreachable => true,
                 }
             };
-            if is_complete {
+            if !is_complete && !uplink.has_sync_capacity() {
+                break;
+            } else if is_complete {
                 context.store.key_cutoffs().delete_transfers(peer, i64::MAX)?;
                 completed_count += 1;
             }

@@ -35,12 +35,15 @@ impl HistorySync {
         if !self.has_due_requests {
             return Ok(());
         }
-        let mut due_requests = context.store.sync_peers().list_due_requests()?;
-        // A reply follows a message of the peer, which the relay would have withheld.
-        due_requests.retain(|&(peer, _, is_reply)| is_reply || !self.blocked_accounts.contains(peer.account_id));
-        self.has_due_requests = !due_requests.is_empty();
-        let mut sent_count = 0;
-        for (peer, request_id, is_reply) in due_requests {
+        let (mut last_peer, mut sent_count) = (None, 0);
+        self.has_due_requests = false;
+        while let Some((peer, request_id, is_reply)) = context.store.sync_peers().find_due_request(last_peer)? {
+            last_peer = Some(peer);
+            // A reply follows a message of the peer, which the relay would have withheld.
+            if !is_reply && self.blocked_accounts.contains(peer.account_id) {
+                continue;
+            }
+            self.has_due_requests = true;
             if !uplink.has_sync_capacity() {
                 break;
             }

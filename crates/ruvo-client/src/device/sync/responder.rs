@@ -116,10 +116,10 @@ impl HistorySync {
         if !self.has_transfers {
             return Ok(());
         }
-        let peers = context.store.sync_transfers().list_peers()?;
-        self.has_transfers = !peers.is_empty();
-        let mut page_count = 0;
-        'peers: for peer in peers {
+        let (mut last_peer, mut page_count) = (None, 0);
+        self.has_transfers = false;
+        'peers: while let Some(peer) = context.store.sync_transfers().find_peer(last_peer)? {
+            (last_peer, self.has_transfers) = (Some(peer), true);
             if self.defers_own_answers && peer.account_id == context.account_id() {
                 continue;
             }

@@ -5,7 +5,7 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use crate::Result;
-use crate::store::{Store, bind_address, read_address};
+use crate::store::{Store, bind_address, bind_lower_bound, read_address};
 
 /// The `device_index` of a transfer to all active devices of an account.
 pub const ALL_DEVICES: DeviceIndex = DeviceIndex(0);
@@ -67,8 +67,10 @@ impl KeyCutoffTable<'_> {
         self.0.execute(sql, (account_id, device_index, id)).map(drop)
     }
 
-    pub fn list_transfer_peers(&self) -> Result<Vec<DeviceAddress>> {
-        self.0.query_all("SELECT DISTINCT account_id, device_index FROM key_cutoff_transfers", (), read_address)
+    /// Returns the first peer beyond `after` that has a transfer.
+    pub fn find_transfer_peer(&self, after: Option<DeviceAddress>) -> Result<Option<DeviceAddress>> {
+        let sql = "SELECT account_id, device_index FROM key_cutoff_transfers WHERE (account_id, device_index) > (?, ?) ORDER BY 1, 2";
+        self.0.query_optional(sql, bind_lower_bound(after), read_address)
     }
 
     /// Returns the IDs of the parts for `peer`, ascending.

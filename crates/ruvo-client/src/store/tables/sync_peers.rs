@@ -7,7 +7,7 @@ use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use crate::Result;
-use crate::store::{Store, bind_address, decode_message, read_address};
+use crate::store::{Store, bind_address, bind_lower_bound, decode_message, read_address};
 use crate::wire::ReportedGaps;
 
 /// The values of `request_state`.
@@ -100,13 +100,24 @@ impl PeerTable<'_> {
         Ok(())
     }
 
-    /// Returns each unsent request's peer and ID, and whether it is a reply.
-    pub fn list_due_requests(&self) -> Result<Vec<(DeviceAddress, u64, bool)>> {
-        self.0.query_all(
-            "SELECT account_id, device_index, requested_at, request_state = ? FROM sync_peers WHERE request_state != 0",
-            [RequestState::DueAsReply as u8],
+    /// Returns the peer and the ID of the first unsent request beyond the peer `after`, and whether it is a reply.
+    pub fn find_due_request(&self, after: Option<DeviceAddress>) -> Result<Option<(DeviceAddress, u64, bool)>> {
+        let (account_id, device_index) = bind_lower_bound(after);
+        self.0.query_optional(
+            "SELECT account_id, device_index, requested_at, request_state = ? FROM sync_peers INDEXED BY due_requests
+             WHERE request_state != 0 AND (account_id, device_index) > (?, ?) ORDER BY account_id, device_index",
+            (RequestState::DueAsReply as u8, account_id, device_index),
             |row| Ok((read_address(row)?, row.get(2)?, row.get(3)?)),
         )
+    }
+
+    #[cfg(test)]
+    pub fn list_due_requests(&self) -> Result<Vec<(DeviceAddress, u64, bool)>> {
+        let mut requests = Vec::<(_, _, _)>::new();
+        while let Some(request) = self.find_due_request(requests.last().map(|request| request.0))? {
+            requests.push(request);
+        }
+        Ok(requests)
     }
 
     pub fn mark_request_sent(&self, peer: DeviceAddress) -> Result<()> {

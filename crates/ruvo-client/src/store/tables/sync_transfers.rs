@@ -5,7 +5,7 @@ use prost::Message;
 use ruvo_history::{ConversationId, SyncCursor, VersionVector};
 use ruvo_protocol::DeviceAddress;
 
-use crate::store::{Store, bind_address, decode_message, read_address};
+use crate::store::{Store, bind_address, bind_lower_bound, decode_message, read_address};
 use crate::wire::{SyncComplete, SyncRequest};
 use crate::{Error, Result};
 
@@ -89,6 +89,12 @@ impl TransferTable<'_> {
 
     pub fn list_peers(&self) -> Result<Vec<DeviceAddress>> {
         self.0.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)
+    }
+
+    /// Returns the first of [`Self::list_peers`] beyond `after`.
+    pub fn find_peer(&self, after: Option<DeviceAddress>) -> Result<Option<DeviceAddress>> {
+        let sql = "SELECT account_id, device_index FROM sync_transfers WHERE (account_id, device_index) > (?, ?) ORDER BY 1, 2";
+        self.0.query_optional(sql, bind_lower_bound(after), read_address)
     }
 
     /// Returns the ID of the request of `peer` whose answer is unfinished.
