@@ -238,13 +238,15 @@ impl Client {
     }
 
     fn submit_drafts(&self, drafts: Vec<Draft>) -> Result<Vec<Receipt>> {
+        let has_deletion =
+            drafts.iter().any(|it| matches!(it, Draft::Change { change: Change::DeleteConversation, .. }));
+        let _erasure_guard = has_deletion.then(|| self.shared.erasure_lock.try_lock());
         let receipts = self.change_device(|device| {
             self.retirement.lock().require_active()?;
             device.submit(drafts.clone(), Now::read_system_clocks().wall_time_ms)
         })?;
-        if drafts.iter().any(|draft| matches!(draft, Draft::Change { change: Change::DeleteConversation, .. })) {
-            // The drafts are committed, so a failure must not make them look failed. The next call continues the erasure.
-            while self.change_device(|device| Ok(device.is_erasure_due())).unwrap_or(false) {}
+        if has_deletion {
+            self.erase_due_messages(true);
         }
         Ok(receipts)
     }

@@ -87,6 +87,8 @@ struct Shared {
     progress: Mutex<SyncProgress>,
     /// Whether the session was logged in at the last step.
     is_connected: AtomicBool,
+    /// Held by the call that erases messages. Neither other threads nor the listener, which would recurse, then do that.
+    erasure_lock: Mutex<()>,
     backup_lock: tokio::sync::Mutex<()>,
     reconnect_cache: Mutex<connection::ReconnectCache>,
 }
@@ -104,6 +106,7 @@ impl Client {
             subscribers: Mutex::default(),
             progress: Mutex::new(progress),
             is_connected: AtomicBool::new(false),
+            erasure_lock: Mutex::default(),
             backup_lock: Default::default(),
             reconnect_cache: Mutex::default(),
         };
@@ -306,20 +309,30 @@ impl Client {
         Ok(handle)
     }
 
+    /// Erases the messages that are due, or with `is_complete` false only those of one transaction.
+    fn erase_due_messages(&self, is_complete: bool) {
+        loop {
+            match self.change_device(|device| device.erase_due_messages().map(|()| device.is_erasure_due())) {
+                Ok(is_due) if is_due && is_complete => {}
+                Ok(_) => return,
+                // The history must stay readable on a full disk.
+                Err(error) => return tracing::warn!(%error, "cannot erase messages; the next call retries"),
+            }
+        }
+    }
+
     /// Runs `query`, and repeats it after turning the damage that it has met into gaps. It first erases the messages that are
-    /// due, or only some of them if the connection erases the rest.
+    /// due, unless another call does. It leaves most of a large erasure to a connection.
     fn query_device<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
         let mut may_erase = true;
         loop {
             let mut device = self.shared.lock_device()?;
-            if device.read_clocks(Now::read_system_clocks(), read_uptime_ms()) && may_erase {
+            if device.read_clocks(Now::read_system_clocks(), read_uptime_ms())
+                && std::mem::take(&mut may_erase)
+                && let Some(_erasure_guard) = self.shared.erasure_lock.try_lock()
+            {
                 drop(device);
-                // The history must stay readable on a full disk.
-                let result = self.change_device(|_| Ok(()));
-                may_erase = result.is_ok() && !self.is_connected();
-                if let Err(error) = result {
-                    tracing::warn!(%error, "cannot erase expired messages; the next call retries");
-                }
+                self.erase_due_messages(!self.is_connected());
                 continue;
             }
             let result = device.run_query(&query);
@@ -375,10 +388,11 @@ impl Shared {
         mut change: impl FnMut(&mut Device) -> Result<T>,
         wake: impl FnOnce(),
     ) -> Result<T> {
-        let (result, events) = {
+        let (result, events, _erasure_guard) = {
             let mut device = self.lock_device()?;
             let is_erasure_due = device.read_clocks(Now::read_system_clocks(), read_uptime_ms());
-            let erasure = if is_erasure_due { device.erase_due_messages() } else { Ok(()) };
+            let erasure_guard = is_erasure_due.then(|| self.erasure_lock.try_lock()).flatten();
+            let erasure = if erasure_guard.is_some() { device.erase_due_messages() } else { Ok(()) };
             let result = erasure.and_then(|()| change(&mut device)).or_else(|error| {
                 if error.is_corruption() && device.discard_damage(Some(&error))? {
                     change(&mut device)
@@ -390,7 +404,7 @@ impl Shared {
             if let Ok(progress) = device.measure_progress() {
                 self.progress.lock().pending_count = progress.pending_count;
             }
-            (result, self.queue_events(device.take_events()))
+            (result, self.queue_events(device.take_events()), erasure_guard)
         };
         wake();
         self.call_listener(events);

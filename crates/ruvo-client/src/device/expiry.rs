@@ -34,9 +34,12 @@ impl Device {
         self.context.expiry_clock.is_erasure_due()
     }
 
-    /// Erases the next [`MAX_ERASURE_COUNT`], as the end of every transaction does. The files are overwritten after the last.
+    /// Erases the next [`MAX_ERASURE_COUNT`]. The files are overwritten after the last.
     pub fn erase_due_messages(&mut self) -> Result<()> {
-        self.commit_separately(Durability::Deferred, |_| Ok(()))?;
+        if !self.is_erasure_due() {
+            return Ok(());
+        }
+        self.commit_separately(Durability::Deferred, Self::run_scheduled_erasures)?;
         if self.is_erasure_due() { Ok(()) } else { self.run_transaction(|_| Ok(())) }
     }
 
@@ -75,9 +78,9 @@ impl Device {
         Ok(())
     }
 
-    /// Schedules the erasures that the history has reported, and performs up to [`MAX_ERASURE_COUNT`] that are due.
-    pub(super) fn run_erasures(&mut self) -> Result<()> {
-        let Context { expiry_clock: clock, store, history, has_more_work, .. } = &mut self.context;
+    /// Performs up to [`MAX_ERASURE_COUNT`] of the erasures that the history has reported and that are due, and schedules the others.
+    pub(super) fn run_reported_erasures(&mut self) -> Result<()> {
+        let Context { expiry_clock: clock, store, history, .. } = &mut self.context;
         let mut due_erasures = Vec::<Expiry>::new();
         for expiry in history.take_erasures() {
             if expiry.0 <= clock.earliest_ms && due_erasures.len() < MAX_ERASURE_COUNT {
@@ -87,11 +90,22 @@ impl Device {
                 clock.next_expiry_ms = clock.next_expiry_ms.min(expiry.0);
             }
         }
-        if clock.is_erasure_due() {
-            due_erasures.extend(store.expiries().take_due(clock.earliest_ms, MAX_ERASURE_COUNT - due_erasures.len())?);
-            clock.next_expiry_ms = store.expiries().find_next_time_ms()?.unwrap_or(u64::MAX);
-            *has_more_work |= clock.is_erasure_due();
+        self.run_erasures(due_erasures)
+    }
+
+    /// Performs up to [`MAX_ERASURE_COUNT`] of the scheduled erasures that are due.
+    pub(super) fn run_scheduled_erasures(&mut self) -> Result<()> {
+        let Context { expiry_clock: clock, store, .. } = &mut self.context;
+        if !clock.is_erasure_due() {
+            return Ok(());
         }
+        let due_erasures = store.expiries().take_due(clock.earliest_ms, MAX_ERASURE_COUNT)?;
+        clock.next_expiry_ms = store.expiries().find_next_time_ms()?.unwrap_or(u64::MAX);
+        self.run_erasures(due_erasures)
+    }
+
+    fn run_erasures(&mut self, due_erasures: Vec<Expiry>) -> Result<()> {
+        let Context { expiry_clock: clock, store, history, .. } = &mut self.context;
         for &expiry in due_erasures.iter().filter(|&&(time_ms, ..)| time_ms > 0 && !clock.is_confirmed) {
             store.expiries().insert(expiry, true)?;
             clock.are_erasures_confirmed = false;

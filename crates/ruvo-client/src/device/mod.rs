@@ -322,7 +322,7 @@ impl Device {
     fn absorb_history_changes(&mut self) -> Result<()> {
         self.context.history.place_restored_copies(&self.context.store)?;
         self.context.history.discard_damaged_contents(&self.context.store)?;
-        self.run_erasures()?;
+        self.run_reported_erasures()?;
         let changes = self.context.history.take_changes();
         self.mute_upload.record_changes(&mut self.context, &changes.mutes)?;
         consent::release_receipts(&mut self.context, &changes.conversations)?;

@@ -66,11 +66,13 @@ impl Device {
         let StepOutcome { durability, end } = match self.extend_transaction(durability, |device| {
             let relay_time_ms = session.estimate_relay_time_ms(now).filter(|_| session.is_established());
             device.read_step_clocks(clocks, input.uptime_ms, relay_time_ms)?;
+            device.run_scheduled_erasures()?;
             device.run_step(session, input, now)
         }) {
             Err(error) if error.is_corruption() && self.discard_damage(Some(&error))? => return Ok(false),
             result => result?,
         };
+        self.context.has_more_work |= self.is_erasure_due();
         let must_sync = durability == Durability::Immediate || end.is_some();
         if must_sync || self.inbox.must_commit(self.count_uncommitted_operations(), now) {
             self.commit_transaction()?;

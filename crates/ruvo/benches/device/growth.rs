@@ -14,8 +14,6 @@ use crate::{TIMEOUT, calls};
 const SAMPLE_COUNT: usize = 15;
 /// The contacts that answer one at a time, while the gaps of all others are open.
 const EARLY_ANSWER_COUNT: usize = 5;
-/// The groups that a correspondent writes to between two uploads.
-const FLUSH_INTERVAL: usize = 50;
 const NEW_GROUP_COUNT: usize = 5;
 /// The messages of the conversation that the calls use, which is the account's largest.
 const MESSAGE_COUNT: usize = 60;
@@ -98,12 +96,10 @@ impl<'a> Account<'a> {
             }
             Dimension::Groups => {
                 let peer = self.open("peer")?;
-                for index in 2..=size {
+                for _ in 1..size {
                     peer.send_text(peer.create_group(&[account_id])?.conversation_id, "Hello")?;
-                    if index % FLUSH_INTERVAL == 0 || index == size {
-                        peer.flush(TIMEOUT)?;
-                    }
                 }
+                peer.flush(TIMEOUT)?;
             }
             Dimension::Outbox => return self.measure_outbox(size).map(|()| self.times),
             Dimension::Revisions => return self.measure_revisions(size).map(|()| self.times),
@@ -193,10 +189,8 @@ impl<'a> Account<'a> {
     fn measure_expiry(&mut self, correspondents: &[String]) -> Result<()> {
         correspondents.par_iter().try_for_each(|name| {
             let client = self.open(name)?;
-            client.list_conversations()?.chunks(FLUSH_INTERVAL).try_for_each(|conversations| {
-                conversations.iter().try_for_each(|it| client.send_text(it.id, "Expired").map(drop))?;
-                client.flush(TIMEOUT)
-            })
+            client.list_conversations()?.iter().try_for_each(|it| client.send_text(it.id, "Expired").map(drop))?;
+            client.flush(TIMEOUT)
         })?;
         let administrator = ruvo_cluster::Administrator::open(&self.cluster.admin_config_path(), TIMEOUT)?;
         administrator.set_retention(SHORT_RETENTION)?;

@@ -64,6 +64,10 @@ impl Measurement {
         Ok(result)
     }
 
+    pub fn add_latencies(&mut self, other: Self) {
+        self.latencies.extend(other.latencies);
+    }
+
     /// Returns the median of each kind of call.
     pub fn compute_medians(self) -> BTreeMap<String, Duration> {
         let compute_median = |(name, mut durations): (String, Vec<Duration>)| {

@@ -1,8 +1,9 @@
 //! Measures signals behind a backlog, and the erasure of that backlog by a deletion and by its expiry.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ruvo_client::{Change, Client, Content, ConversationId, Direction, Event, Subscription};
 use ruvo_cluster::LocalCluster;
 
@@ -39,14 +40,43 @@ pub fn measure_signals(cluster: &LocalCluster) -> Result<()> {
     (0..IDLE_SIGNAL_COUNT).try_for_each(|_| time_signal(&mut times, "signal", &sender, id, &events))?;
 
     ensure!(recipient.get_conversation(id)?.unread_count == BACKLOG_COUNT as u64, "a message has expired early");
-    times.time_call("delete_conversation", || recipient.delete_conversation(id))?;
+    recipient.disconnect();
+    time_erasure(&mut times, "delete_conversation", &recipient, || recipient.delete_conversation(id))?;
+    ensure!(recipient.get_conversation(id)?.last_message.is_none(), "a message is not erased");
     sender.disconnect();
     std::thread::sleep(expired_at.saturating_duration_since(Instant::now()));
-    let messages =
-        times.time_call("first call after the expiry", || sender.read_messages(id, Direction::Forward, None, 1))?;
+    let messages = time_erasure(&mut times, "first call after the expiry", &sender, || {
+        sender.read_messages(id, Direction::Forward, None, 1)
+    })?;
     ensure!(messages.is_empty(), "a message has not expired");
     println!("signals{}", times.format_latencies());
     Ok(())
+}
+
+/// Times `erase`, and the reads that another thread makes meanwhile.
+fn time_erasure<T>(
+    times: &mut Measurement,
+    name: &str,
+    client: &Client,
+    erase: impl FnOnce() -> ruvo_client::Result<T>,
+) -> Result<T> {
+    let is_running = AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            let mut read_times = Measurement::default();
+            loop {
+                std::thread::sleep(SIGNAL_INTERVAL);
+                read_times.time_call(&format!("list_conversations during {name}"), || client.list_conversations())?;
+                if !is_running.load(Ordering::Relaxed) {
+                    return anyhow::Ok(read_times);
+                }
+            }
+        });
+        let result = times.time_call(name, erase);
+        is_running.store(false, Ordering::Relaxed);
+        times.add_latencies(reader.join().map_err(|_| anyhow!("the reader panicked"))??);
+        result
+    })
 }
 
 /// Measures from the call to the recipient's event.

@@ -1,8 +1,9 @@
 //! Disappearing messages. A lifetime is either over at once or outlasts the test. The device simulator has the other cases.
 
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use ruvo_client::{Event, FileOptions, Identity};
+use ruvo_client::{Client, Direction, Event, FileOptions, Identity};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::removals::stores_text;
@@ -63,4 +64,24 @@ fn connected_device_erases_a_file_by_itself_and_the_next_backup_drops_its_messag
     assert_eq!(device.get_message(id, identity).unwrap(), None);
     assert!(std::iter::from_fn(|| events.take_event()).any(|event| matches!(event, Event::MessagesChanged { .. })));
     assert!(device.back_up(TIMEOUT).unwrap().size_bytes < 5_000);
+}
+
+#[test]
+fn deletion_of_a_long_conversation_lets_a_listener_read_between_its_transactions() {
+    let cluster = TestCluster::start();
+    let (sender, device) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let id = sender.open_conversation(&device);
+    sender.send_all(id, &vec!["secret".to_owned(); 2_100]);
+    device.sync_once();
+    let directory = device.close();
+    let (client, (counts, received_counts)) = (Arc::new(Client::open(&directory, TIMEOUT).unwrap()), mpsc::channel());
+    let reader = Arc::downgrade(&client);
+    client.set_listener(move |event| {
+        if let Event::MessagesChanged { .. } = event {
+            let messages = reader.upgrade().unwrap().read_messages(id, Direction::Forward, None, usize::MAX).unwrap();
+            counts.send(messages.len()).unwrap();
+        }
+    });
+    client.delete_conversation(id).unwrap();
+    assert_eq!(Vec::from_iter(received_counts.try_iter()), [1_076, 52, 0]);
 }
