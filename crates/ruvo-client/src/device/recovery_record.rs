@@ -143,6 +143,13 @@ pub fn extend_record(
     has_unknown_senders: bool,
 ) -> Option<Bytes> {
     let old_record: RecoveryRecord = unseal_message(key, sealed_record).unwrap_or_default();
+    let mut account_ids = account_ids.into_iter().peekable();
+    while account_ids.next_if(|id| old_record.correspondent_account_ids.binary_search(&id.to_bytes()).is_ok()).is_some()
+    {
+    }
+    if account_ids.peek().is_none() && (old_record.has_unknown_senders || !has_unknown_senders) {
+        return None;
+    }
     let mut recorded_ids: BTreeSet<AccountId> = parse_ids(&old_record.correspondent_account_ids).collect();
     let mut has_unknown_senders = has_unknown_senders || old_record.has_unknown_senders;
     for account_id in account_ids {

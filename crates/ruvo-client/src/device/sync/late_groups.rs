@@ -39,7 +39,7 @@ impl HistorySync {
         let store_loss_ids = list_groups_before(context.progress.recovered_at, source == Source::Sync);
         let mut relay_loss_ids = list_groups_before(context.progress.unknown_senders_at, true);
         relay_loss_ids.extend(list_groups_with_lost_members(context, &operations)?);
-        if !store_loss_ids.is_empty() && GapView::load(context)?.has_lost_own_conversations() {
+        if !store_loss_ids.is_empty() && GapView::load_for(context, [], None)?.has_lost_own_conversations() {
             for id in store_loss_ids {
                 // A lost or restored device may have had the only copy of a message. A member's complete answer ends that.
                 if context.history.run(&context.store, |history| Ok(history.has_unknown_members(id)?))? {

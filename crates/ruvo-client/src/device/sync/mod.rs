@@ -84,6 +84,8 @@ const RETRY_INTERVAL_MS: u64 = 24 * 3_600_000;
 pub struct HistorySync {
     must_review: bool,
     minor_changes: review_schedule::MinorChanges,
+    /// `GapReview::is_unfinished` as the last session has left it.
+    was_review_unfinished: Option<bool>,
     next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
     changed_conversations: BTreeSet<ConversationId>,

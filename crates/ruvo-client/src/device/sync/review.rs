@@ -44,9 +44,12 @@ impl HistorySync {
     pub(super) fn review_gaps(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
         let own_account_id = context.account_id();
         let Some(own_devices) = resolve_peers(context, own_account_id)? else { return Ok(()) };
+        self.distant_requests.start_review(context)?;
+        if !context.store.gaps().has_repairable()? && context.store.holes().is_empty()? {
+            return Ok(());
+        }
         let mut peers = context.store.sync_peers().load_all()?;
         self.widen_gaps_of_lost_keys(context, &peers)?;
-        self.distant_requests.start_review(context)?;
         if let Some(gap) = context.store.gaps().find(own_account_id)? {
             self.review_own_gap(context, uplink, gap, &mut peers, &own_devices)?;
         }

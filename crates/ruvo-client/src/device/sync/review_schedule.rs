@@ -52,6 +52,7 @@ impl HistorySync {
             self.must_review |= has_any || is_first_run;
             return Ok(BTreeSet::new());
         };
+        let was_unfinished = *self.was_review_unfinished.get_or_insert(review.is_unfinished);
         if has_any {
             let gap_count = context.store.gaps().count_rows()?;
             review.due_at_ms = review.due_at_ms.min(now_ms + gap_count * DELAY_PER_GAP_MS);
@@ -61,7 +62,7 @@ impl HistorySync {
         // The relay's time may have jumped back.
         let is_postponed =
             (now_ms + 1..=compute_periodic_time_ms(now_ms) + MAX_CLOCK_ERROR_MS).contains(&review.due_at_ms);
-        self.must_review |= !is_postponed || has_own_change || (is_first_run && review.is_unfinished);
+        self.must_review |= !is_postponed || has_own_change || (is_first_run && was_unfinished);
         Ok(if self.must_review { BTreeSet::new() } else { account_ids })
     }
 
@@ -79,15 +80,16 @@ impl HistorySync {
     }
 
     /// Stores whether this session has work for a review in memory, which the next one would have to find again.
-    pub(in crate::device) fn record_unfinished_review(&self, context: &mut Context) {
+    pub(in crate::device) fn record_unfinished_review(&mut self, context: &mut Context) {
         let Some(review) = &mut context.progress.gap_review else { return };
+        let was_unfinished = *self.was_review_unfinished.get_or_insert(review.is_unfinished);
         review.is_unfinished = self.must_review
             || !self.minor_changes.is_empty()
             || self.send_counts.is_awaited()
             || self.distant_requests.has_postponed_account()
             || self.cutoffs.is_signing()
             || context.directory.has_requests()
-            || (review.is_unfinished && self.next_review_at.is_none());
+            || (was_unfinished && self.next_review_at.is_none());
     }
 
     /// Returns when a review is due, given the time of the last step.
