@@ -122,6 +122,8 @@ pub struct DeviceLoad {
     pub is_nearly_idle: bool,
     /// Whether devices that exceed the node's share have yet to be asked to move.
     pub has_pending_moves: bool,
+    /// How long the first of its small sends has waited for admission.
+    pub send_wait: Duration,
     /// The shards that it leads.
     pub leader_count: usize,
     /// The time in which its devices' traffic costs as much as moving all of them.

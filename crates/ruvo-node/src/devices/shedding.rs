@@ -8,6 +8,7 @@ use ruvo_replication::DeviceLoad;
 
 use super::DevicesView;
 use super::activity_queue::ActivityQueue;
+use super::admission::Lane;
 use crate::effect::ConnectionId;
 use crate::timing::TICK_INTERVAL;
 
@@ -76,8 +77,9 @@ impl Shedding {
     /// Updates the rate of deliveries in a tick, and returns the time between two moves that this rate justifies.
     fn update_move_interval(&mut self, delivered_count: u64, connection_weight: u32) -> Duration {
         let new_count = (delivered_count - std::mem::replace(&mut self.delivered_count, delivered_count)) as f64;
-        self.delivery_rate +=
-            (new_count - self.delivery_rate * TICK_INTERVAL.as_secs_f64()) / DELIVERY_RATE_TIME.as_secs_f64();
+        let change = (new_count - self.delivery_rate * TICK_INTERVAL.as_secs_f64()) / DELIVERY_RATE_TIME.as_secs_f64();
+        // A slow node delivers less than its devices need.
+        self.delivery_rate += if self.share < 1.0 { 0.0 } else { change };
         let min_rate = MIN_DELIVERY_RATE / f64::from(connection_weight);
         Duration::from_secs_f64(DELIVERIES_PER_MOVE / self.delivery_rate.max(min_rate))
     }
@@ -136,7 +138,9 @@ impl DevicesView<'_> {
         let has_pending_moves = plan.as_ref().is_some_and(|plan| plan.exceeds_share(share));
         let is_nearly_idle = previous.check_idleness() && share == 1.0;
         let connection_count = self.state.connection_count() as u32;
+        let first_turns = shard_ids.iter().filter_map(|&id| self.state.send_queue.find_first_turn(Lane::Small(id)));
         self.context.replication.set_device_load(DeviceLoad {
+            send_wait: first_turns.map(|(turn, _)| now.saturating_duration_since(turn)).max().unwrap_or_default(),
             device_count: connection_count * connection_weight,
             is_nearly_idle,
             has_pending_moves,

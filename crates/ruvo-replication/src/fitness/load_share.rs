@@ -17,6 +17,8 @@ const MIN_PEER_RATIO: u32 = 3;
 /// Its *limit* is at least this many times the typical delay of its peers, since machines with that much jitter have such
 /// delays in turns.
 const MIN_TYPICAL_RATIO: u32 = 8;
+/// A node whose sends wait this long for admission is above its capacity, so its delay is no jitter.
+const MIN_BACKLOG_WAIT: Duration = Duration::from_millis(500);
 /// A nearly idle node has this many times the limit, and takes at least that many times its slow time to start shedding.
 const IDLE_FACTOR: u32 = 2;
 /// A delay below this part of the previous tick's is the end of a backlog, and causes no shedding.
@@ -200,14 +202,16 @@ impl LoadShare {
         let is_recovering = !is_urgent && !is_disk && sample.delay < previous_delay.mul_f64(RECOVERY_RATIO);
 
         let idle_factor = if sample.devices.is_nearly_idle && !is_urgent { IDLE_FACTOR } else { 1 };
-        let limit = (MAX_DELAY * idle_factor).max(peers.typical_delay * MIN_TYPICAL_RATIO);
+        let has_backlog = sample.devices.send_wait >= MIN_BACKLOG_WAIT;
+        let jitter_limit = if has_backlog { Duration::ZERO } else { peers.typical_delay * MIN_TYPICAL_RATIO };
+        let limit = (MAX_DELAY * idle_factor).max(jitter_limit);
         let receivers = receivers.filter(|receiver| sample.delay >= limit.max(receiver.delay * MIN_PEER_RATIO));
         let intake = receivers.map(Receiver::compute_intake).chain(sample.is_failure.then_some(1.0)).reduce(f64::max);
         let spare_delay = peers.median_delay.max(2 * peers.typical_delay).clamp(SPARE_DELAY, MAX_SPARE_DELAY);
         let spare_delay = spare_delay
             .max(peers.median_delay / MIN_PEER_RATIO)
             .max(MAX_JITTER_DELAY.min(peers.typical_delay * ROOM_TYPICAL_RATIO));
-        self.has_room = intake.is_none() && self.mean_delay <= spare_delay;
+        self.has_room = intake.is_none() && !has_backlog && self.mean_delay <= spare_delay;
 
         let tick = elapsed.min(MAX_TICK_WEIGHT);
         let move_cost = BASE_MOVE_COST + DEVICE_MOVE_COST * sample.devices.device_count;
@@ -239,7 +243,7 @@ impl LoadShare {
             self.shed_load(
                 sample,
                 intake,
-                peers,
+                has_backlog || !peers.needs_relief,
                 if must_wait { Duration::ZERO } else { elapsed.min(MAX_SHEDDING_STEP) },
                 now,
             );
@@ -252,7 +256,7 @@ impl LoadShare {
         }
     }
 
-    fn shed_load(&mut self, sample: Sample, intake: f64, peers: PeerLoad, elapsed: Duration, now: Instant) {
+    fn shed_load(&mut self, sample: Sample, intake: f64, may_withdraw: bool, elapsed: Duration, now: Instant) {
         match self.risen_at.take() {
             Some(risen_at) if now < risen_at + RELAPSE_INTERVAL => {
                 self.return_delay = MAX_RETURN_DELAY.min(self.return_delay * 2)
@@ -273,7 +277,7 @@ impl LoadShare {
             WithdrawalReason::SlowCpu if !is_worth_withdrawal => gradual_share,
             _ if is_blocking => 0.0,
             WithdrawalReason::SlowDisk => previous_share - step,
-            WithdrawalReason::SlowCpu if is_continuous && !peers.needs_relief => previous_share - step,
+            WithdrawalReason::SlowCpu if is_continuous && may_withdraw => previous_share - step,
             WithdrawalReason::SlowNetwork if is_continuous && delay >= MAX_AVERAGED_DELAY => previous_share - step,
             _ => gradual_share,
         };

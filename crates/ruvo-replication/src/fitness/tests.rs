@@ -306,3 +306,14 @@ fn degraded_node_hands_over_one_leadership_at_a_time_while_it_is_slow() {
     cluster.run_ticks(10, [6.0, 1.0, 1.0]);
     assert!(cluster.nodes[0].avoids_leadership(ShardId(0)) && !cluster.nodes[0].permits_handover(NodeId(2)));
 }
+
+#[test]
+fn node_whose_sends_wait_sheds_below_the_limit_for_jitter_and_takes_nothing_back() {
+    let mut cluster = Cluster::new();
+    cluster.run_ticks(100, [4.0; 3]);
+    assert_eq!(cluster.run_ticks(100, [25.0, 4.0, 4.0])[0], 1.0);
+    cluster.nodes[0].devices.send_wait = Duration::from_secs(1);
+    let share = cluster.run_ticks(10, [25.0, 4.0, 4.0])[0];
+    assert!(share < 0.9, "{share}");
+    assert_eq!(cluster.run_ticks(300, [8.0, 4.0, 4.0])[0], share);
+}
