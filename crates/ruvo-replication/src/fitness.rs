@@ -33,7 +33,12 @@ const LINK_PEAK_DECAY: f64 = 0.97;
 const DISK_DELAY_DIVISOR: u32 = 5;
 /// A disk's delay counts only if it is this many times the median of the peers, since moving load does not shorten it.
 const MIN_DISK_RATIO: u32 = 4;
-/// A node with such a disk sheds its load even to busy peers.
+/// On a node with devices, a disk's recent latency counts in full from this value, if it is that many times the peers' median. Their sends
+/// wait for reads of records, which take several accesses. The latency is a mean over a few ticks, each up to the bound.
+const MIN_READ_DELAY: Duration = Duration::from_millis(20);
+const MIN_READ_DELAY_RATIO: u32 = 8;
+const MAX_AVERAGED_DISK_LATENCY: Duration = Duration::from_millis(100);
+/// A node with a disk of this latency sheds its load even to busy peers.
 const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
 /// A node that stalls this long between rounds would also take that long for each step of a gradual handover.
 const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
@@ -145,6 +150,7 @@ pub(crate) struct Fitness {
     /// Whether at least a quarter of the fit peers could take load in the last tick.
     pub has_peers_with_room: bool,
     mean_disk_latency: Duration,
+    recent_disk_latency: Duration,
     peak_link_delay: Duration,
     /// The ticks for which a failed transfer of a leadership shows that the links are full.
     failed_transfer_ticks: u32,
@@ -210,6 +216,11 @@ impl Fitness {
     /// Whether the replica of `shard` leads only while no better one can.
     pub fn avoids_leadership(&self, shard: ShardId) -> bool {
         self.damaged_shards.contains(&shard) || self.share.avoids_leadership()
+    }
+
+    /// Whether the disk is slow, or has just been so.
+    pub fn suspects_disk(&self) -> bool {
+        self.share.degradation_reason() == Some(WithdrawalReason::SlowDisk) || self.share.was_disk_slow()
     }
 
     /// Whether `node` may get a leadership of this node now. A node that keeps up again keeps its remaining ones.
@@ -307,8 +318,17 @@ impl Fitness {
             let latencies_ms =
                 peer_reports.iter().map(|it| it.withdrawal_reason.map_or(it.disk_delay_ms, |_| u32::MAX));
             let median = compute_median(latencies_ms.map(|it| Duration::from_millis(it.into()))).unwrap_or_default();
-            let delay = min.saturating_sub(2 * self.last_loop_delay) / DISK_DELAY_DIVISOR;
-            if min >= median * MIN_DISK_RATIO && delay > sample.delay {
+            // An idle loop has too few rounds for a lower bound, so this mean is that of the upper one.
+            self.recent_disk_latency = (self.recent_disk_latency * (DISK_RISE_TICKS - 1)
+                + max.min(MAX_AVERAGED_DISK_LATENCY))
+                / DISK_RISE_TICKS;
+            let has_devices =
+                self.devices.device_count > 0 || self.share.degradation_reason() == Some(WithdrawalReason::SlowDisk);
+            let usual_latency = (median * MIN_READ_DELAY_RATIO).max(self.last_loop_delay * MIN_DISK_RATIO);
+            let delays_reads = has_devices && self.recent_disk_latency >= usual_latency.max(MIN_READ_DELAY);
+            let read_delay = if delays_reads { self.recent_disk_latency } else { Duration::ZERO };
+            let delay = read_delay.max(min.saturating_sub(2 * self.last_loop_delay) / DISK_DELAY_DIVISOR);
+            if (delays_reads || min >= median * MIN_DISK_RATIO) && delay > sample.delay {
                 let is_failure = median_delay.is_some() && (is_blocking || min >= MIN_FAILED_DISK_LATENCY);
                 sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking, is_failure, ..sample };
             }

@@ -154,6 +154,10 @@ impl LoadShare {
         self.avoids_leadership
     }
 
+    pub fn was_disk_slow(&self) -> bool {
+        !self.slow_times[1].is_zero()
+    }
+
     pub fn is_shedding(&self) -> bool {
         self.shedding_since.is_some()
     }

@@ -317,3 +317,24 @@ fn node_whose_sends_wait_sheds_below_the_limit_for_jitter_and_takes_nothing_back
     assert!(share < 0.9, "{share}");
     assert_eq!(cluster.run_ticks(300, [8.0, 4.0, 4.0])[0], share);
 }
+
+#[test]
+fn disk_sheds_load_from_20_ms_on_a_node_with_devices() {
+    for (latency_ms, peer_latency_ms, device_count, is_shed) in
+        [(30, 2, 5, true), (30, 2, 0, false), (15, 1, 5, false), (30, 5, 5, false)]
+    {
+        let (mut node, mut now) = (Fitness::default(), Instant::now());
+        node.devices.is_nearly_idle = true;
+        node.devices.device_count = device_count;
+        let load_state = Some(LoadState::Spare.into());
+        let report = FitnessReport { disk_delay_ms: peer_latency_ms, load_state, ..Default::default() };
+        for tick in 0..300 {
+            now += TICK;
+            // Only the first appends have traffic, and none overlaps a round.
+            let latency = LatencyBounds { min: Duration::ZERO, max: Duration::from_millis(latency_ms) };
+            let disk = (tick < 8 || node.suspects_disk()).then_some(DiskSample { latency, is_blocking: false });
+            node.tick(NodeId(0), disk, &[report; 2], now);
+        }
+        assert_eq!(node.reason(), is_shed.then_some(WithdrawalReason::SlowDisk), "{latency_ms} ms");
+    }
+}

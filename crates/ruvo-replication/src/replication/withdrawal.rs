@@ -160,7 +160,7 @@ impl Replication {
                 }
             }
         }
-        if context.fitness.load().degradation_reason == Some(WithdrawalReason::SlowDisk)
+        if context.fitness.suspects_disk()
             && let Some(replica) = replicas.values_mut().next()
         {
             // An idle disk would seem healthy.
