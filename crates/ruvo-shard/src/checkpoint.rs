@@ -122,6 +122,17 @@ impl Shard {
         self.checkpoint.bytes
     }
 
+    /// The size of the records that the checkpoint in progress writes, beside accounts and envelopes. It visits each.
+    pub fn count_checkpoint_record_bytes(&self) -> u64 {
+        let records = self.share_checkpoint_records();
+        let outbox_changes = self.checkpoint.captured.iter().flat_map(|write| &write.shard_keys);
+        records
+            .iter()
+            .chain(outbox_changes)
+            .map(|(key, value)| (key.len() + value.as_ref().map_or(0, |value| value.len())) as u64)
+            .sum()
+    }
+
     /// An upper bound of the disk space for the envelopes that the store lacks. With chunks, it can be thousands of times
     /// their memory.
     pub fn get_unstored_bytes(&self) -> UnstoredBytes {

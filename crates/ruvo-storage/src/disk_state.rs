@@ -39,13 +39,14 @@ impl DiskState {
         runtime_directory: Arc<dyn Directory>,
         manifest: Manifest,
         counts: WriteCounts,
+        reservation: SpaceReservation,
     ) -> Self {
         let counter = CounterState { value: SyncCounter { disk_id: manifest.disk_id, counts }, file: None };
         Self {
             data_directory,
             has_failed_commit: AtomicBool::new(false),
             last_append: Mutex::default(),
-            reservation: Arc::default(),
+            reservation: Arc::new(reservation),
             runtime_directory,
             manifest: Mutex::new(manifest),
             counter: Mutex::new(counter),

@@ -8,24 +8,35 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
+use crate::options::StorageOptions;
+
+/// For the metadata of a flush, and for a small commit that causes it.
+const FLUSH_OVERHEAD_BYTES: u64 = 2 << 20;
 
 /// The writer of a step, which decides how much of the margin it leaves.
 #[derive(Clone, Copy)]
 pub(crate) enum SpaceUse {
     /// The WAL still has its reserve, or does not need the segment yet. It leaves the whole margin.
     SpareSegment,
-    /// Trims or the deletion of files wait for this file. It leaves a quarter of the margin, and at most its `length`.
+    /// Trims or the deletion of files wait for this file. It leaves the space of a flush, and its own `length` up to a
+    /// quarter of the margin.
     RequiredFile { length: u64 },
 }
 
-#[derive(Default)]
 pub(crate) struct SpaceReservation {
+    /// The free space without which a commit may wait, since it can cause a flush of the memtable.
+    pub flush_bytes: u64,
     /// What the commits that have started or are queued will write.
     commit_bytes: AtomicU64,
     margin_bytes: AtomicU64,
 }
 
 impl SpaceReservation {
+    pub fn new(options: &StorageOptions) -> Self {
+        let (commit_bytes, margin_bytes) = Default::default();
+        Self { flush_bytes: options.memtable_bytes + FLUSH_OVERHEAD_BYTES, commit_bytes, margin_bytes }
+    }
+
     pub fn set_bytes(&self, commit_bytes: u64, margin_bytes: u64) {
         self.commit_bytes.store(commit_bytes, Ordering::SeqCst);
         self.margin_bytes.store(margin_bytes, Ordering::SeqCst);
@@ -36,7 +47,7 @@ impl SpaceReservation {
         let margin_bytes = self.margin_bytes.load(Ordering::SeqCst);
         let margin_bytes = match space_use {
             SpaceUse::SpareSegment => margin_bytes,
-            SpaceUse::RequiredFile { length } => length.min(margin_bytes / 4),
+            SpaceUse::RequiredFile { length } => margin_bytes.min(self.flush_bytes + length.min(margin_bytes / 4)),
         };
         write_bytes + margin_bytes + self.commit_bytes.load(Ordering::SeqCst)
     }

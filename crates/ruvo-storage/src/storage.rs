@@ -8,6 +8,7 @@ use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
 use crate::metadata::{self, MANIFEST_NAME, Manifest, SYNC_COUNTER_NAME, SyncCounter, WriteCounts};
 use crate::options::StorageOptions;
+use crate::space_reservation::SpaceReservation;
 use crate::store::{
     CountedStore, FileList, FileStore, Store, StoreView, ValueLogStore, create_read_only_view, is_store_file_name,
 };
@@ -118,6 +119,11 @@ impl Storage {
         self.state.reservation.set_bytes(commit_bytes, margin_bytes);
     }
 
+    /// The free space without which even a small commit may wait, since it can cause a flush.
+    pub fn flush_bytes(&self) -> u64 {
+        self.state.reservation.flush_bytes
+    }
+
     /// Reads the free space, which the file system has in memory.
     pub fn read_available_bytes(&self) -> Result<u64> {
         Ok(self.state.data_directory.read_space()?.available_bytes)
@@ -165,7 +171,13 @@ impl Storage {
         let VerifiedContents { manifest, log, engine, files, counts } =
             contents.map_or_else(|| reset_disk(disk), Ok)?;
 
-        let state = Arc::new(DiskState::new(disk.data_directory(), disk.runtime_directory(), manifest, counts));
+        let state = Arc::new(DiskState::new(
+            disk.data_directory(),
+            disk.runtime_directory(),
+            manifest,
+            counts,
+            SpaceReservation::new(options),
+        ));
         let wal = Arc::new(Wal::open(Arc::clone(&state), log, options, disk.uses_threads())?);
         if condition == DiskCondition::Current {
             state.create_sync_counter()?;

@@ -255,12 +255,12 @@ fn pinned_snapshot_keeps_only_the_files_that_it_reads() {
 #[test]
 fn wal_and_merges_leave_the_reserved_space_to_a_commit() {
     const COMMIT_BYTES: usize = 3 << 20;
-    const MARGIN_BYTES: u64 = 1 << 20;
+    const MARGIN_BYTES: u64 = 16 << 20;
     let disk = SimulatedDisk::new(1);
     let storage = disk.open().unwrap();
-    disk.set_available_bytes(Some(5 << 20));
+    disk.set_available_bytes(Some(20 << 20));
     storage.reserve_space(COMMIT_BYTES as u64, MARGIN_BYTES);
-    assert!(write_file(&*storage.store, &vec![0; 4 << 20]).unwrap_err().is_disk_full());
+    assert!(write_file(&*storage.store, &vec![0; 8 << 20]).unwrap_err().is_disk_full());
     storage.store.commit(WriteBatch::new()).unwrap();
 
     let mut early_record_count = 0;
@@ -269,9 +269,10 @@ fn wal_and_merges_leave_the_reserved_space_to_a_commit() {
         early_record_count += 1;
     }
     assert!(
-        early_record_count > 500 && storage.read_available_bytes().unwrap() > COMMIT_BYTES as u64 + MARGIN_BYTES / 2
+        early_record_count > 500
+            && storage.read_available_bytes().unwrap() > COMMIT_BYTES as u64 + MARGIN_BYTES / 8 * 7
     );
     // A simulated disk fails a write that would wait.
     while storage.wal.append(&[[0; 1_000]]).is_ok() {}
-    assert!(storage.read_available_bytes().unwrap() > COMMIT_BYTES as u64);
+    assert!(storage.read_available_bytes().unwrap() >= COMMIT_BYTES as u64 + storage.flush_bytes());
 }

@@ -7,6 +7,7 @@ use ruvo_replication::CheckpointPosition;
 use ruvo_shard::RUN_FEATURE_VERSION;
 
 use super::chunk_checkpoints::select_compact_size;
+use super::disk_budget::DiskBudget;
 use super::shard_cell::{ShardSizes, Step};
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
@@ -29,6 +30,8 @@ const MAX_PACED_DURATION: Duration = Duration::from_millis(500);
 const MAX_FREED_RECORD_COUNT: usize = 4_096;
 /// While a checkpoint waits for space, the stored one gets the shard's trims this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
+/// A record is written to the journal of the store, and then to a table.
+const RECORD_COPY_COUNT: u64 = 2;
 
 pub enum CheckpointState {
     Idle {
@@ -130,9 +133,14 @@ impl ShardsView<'_> {
             {
                 let (budget, copied_bytes) = (self.state.disk_budget.as_ref(), shard.get_unstored_bytes().captured);
                 let compact_bytes = select_compact_size(shard, budget, compact_bytes);
-                let envelope_bytes = compact_bytes.unwrap_or(copied_bytes);
+                if budget.is_some_and(DiskBudget::is_tight) {
+                    replica
+                        .record_write_bytes
+                        .get_or_insert_with(|| RECORD_COPY_COUNT * shard.count_checkpoint_record_bytes());
+                }
+                let write_bytes = compact_bytes.unwrap_or(copied_bytes) + replica.record_write_bytes.unwrap_or(0);
                 // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
-                if budget.is_some_and(|budget| !budget.can_write(envelope_bytes)) {
+                if budget.is_some_and(|budget| !budget.can_write(write_bytes)) {
                     lacks_disk_space = true;
                     if now >= reclaimed_at + RECLAMATION_INTERVAL {
                         let write = shard.prepare_reclamation();
@@ -142,7 +150,7 @@ impl ShardsView<'_> {
                     }
                 } else {
                     compact_bytes.into_iter().for_each(|bytes| shard.make_checkpoint_compact(bytes));
-                    self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
+                    self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(write_bytes));
                     let remaining_count = shard.count_unprepared_accounts();
                     let account_interval = MAX_ACCOUNT_INTERVAL.min(MAX_PACED_DURATION / remaining_count.max(1) as u32);
                     replica.checkpoint = CheckpointState::Preparing {
@@ -203,6 +211,7 @@ impl ShardsView<'_> {
 
     pub fn complete_checkpoint(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
+        replica.record_write_bytes = None;
         replica.checkpoint = match replica.checkpoint {
             CheckpointState::Reclaiming { began_at, position } => {
                 replica.shard.complete_reclamation();

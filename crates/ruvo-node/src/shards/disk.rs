@@ -88,7 +88,7 @@ impl Shards {
             let bytes = replica.shard.get_sizes().unstored_bytes;
             let is_writing =
                 matches!(replica.checkpoint, CheckpointState::Preparing { .. } | CheckpointState::Writing { .. });
-            writing_bytes += if is_writing { bytes.captured } else { 0 };
+            writing_bytes += if is_writing { bytes.captured + replica.record_write_bytes.unwrap_or(0) } else { 0 };
             pending_bytes += bytes.recent + if is_writing { 0 } else { bytes.captured };
         }
         (writing_bytes, pending_bytes)
@@ -100,6 +100,7 @@ impl ShardsView<'_> {
         let (writing_bytes, _) = self.state.count_unstored_bytes();
         let budget = self.state.disk_budget.get_or_insert_with(|| DiskBudget::new(self.context.now.instant));
         budget.min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
+        budget.flush_bytes = self.state.storage.flush_bytes();
         budget.record_available_bytes(available_bytes, writing_bytes);
         // Every level is repeated: a peer that missed the return to normal would refuse sends forever.
         let is_due = budget.report_count.is_multiple_of(REPORTS_PER_NORMAL_LEVEL);

@@ -21,6 +21,8 @@ const AMPLE_SPACE_FACTOR: u64 = 4;
 pub struct DiskBudget {
     /// The free space below which the disk is low.
     pub min_free_bytes: u64,
+    /// What the store may need for a flush before any commit.
+    pub flush_bytes: u64,
     /// The free space once the checkpoints that are being written are complete.
     pub projected_bytes: u64,
     /// A lower bound of `projected_bytes` from a reading in this round, or `u64::MAX` while the space is ample.
@@ -44,6 +46,7 @@ impl DiskBudget {
     pub fn new(now: Instant) -> Self {
         Self {
             min_free_bytes: 0,
+            flush_bytes: 0,
             projected_bytes: u64::MAX,
             current_bytes: u64::MAX,
             pending_bytes: 0,
@@ -72,11 +75,11 @@ impl DiskBudget {
             self.projected_bytes.clamp(available_bytes.saturating_sub(writing_bytes), available_bytes);
     }
 
-    /// Whether a checkpoint with `envelope_bytes` leaves the space for the WAL and for the checkpoints that delete them.
-    pub fn can_write(&self, envelope_bytes: u64) -> bool {
-        let free_bytes = self.projected_bytes.min(self.current_bytes);
-        free_bytes >= MIN_CHECKPOINT_SPACE_BYTES
-            && envelope_bytes <= free_bytes - self.get_margin_bytes().min(free_bytes / 2)
+    /// Whether a checkpoint with `write_bytes` leaves the space for the WAL and for the checkpoints that delete them.
+    pub fn can_write(&self, write_bytes: u64) -> bool {
+        let (free_bytes, margin_bytes) = (self.projected_bytes.min(self.current_bytes), self.get_margin_bytes());
+        let remaining_bytes = margin_bytes.min(self.flush_bytes.max(free_bytes / 2));
+        free_bytes >= MIN_CHECKPOINT_SPACE_BYTES && write_bytes.saturating_add(remaining_bytes) <= free_bytes
     }
 
     /// The space that large writes leave to the commits that delete data.
@@ -110,9 +113,9 @@ impl DiskBudget {
         }
     }
 
-    pub fn start_write(&mut self, envelope_bytes: u64) {
-        self.projected_bytes = self.projected_bytes.saturating_sub(envelope_bytes);
-        self.current_bytes = self.current_bytes.saturating_sub(envelope_bytes);
+    pub fn start_write(&mut self, write_bytes: u64) {
+        self.projected_bytes = self.projected_bytes.saturating_sub(write_bytes);
+        self.current_bytes = self.current_bytes.saturating_sub(write_bytes);
     }
 
     /// Returns the delay until the next attempt if the copies of recent sends of this kind may have used the headroom.
@@ -164,6 +167,17 @@ mod tests {
         assert!(budget.is_tight() && budget.can_write(12 << 20));
         budget.current_bytes = 10 << 20;
         assert!(!budget.can_write(12 << 20) && budget.can_write(5 << 20));
+    }
+
+    #[test]
+    fn series_of_checkpoints_leaves_the_space_of_a_flush() {
+        let mut budget =
+            DiskBudget { min_free_bytes: 50 << 20, flush_bytes: 10 << 20, ..DiskBudget::new(Instant::now()) };
+        budget.record_available_bytes(26 << 20, 0);
+        while budget.can_write(1 << 20) {
+            budget.start_write(1 << 20);
+        }
+        assert_eq!(budget.get_remaining_bytes(), 10 << 20);
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub struct Replica {
     pub(super) read_checks: ReadChecks,
     pub(super) checkpoint: CheckpointState,
     pub(super) is_checkpoint_required: bool,
+    /// The disk space for the records of that checkpoint. It is measured only on a tight disk.
+    pub(super) record_write_bytes: Option<u64>,
     /// Whether [`Shard::enable_runs`] has been called.
     pub(super) uses_runs: bool,
     pub(super) log_writer: LogWriter,
@@ -82,6 +84,7 @@ impl Replica {
             read_checks,
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
+            record_write_bytes: None,
             uses_runs: false,
             log_writer: LogWriter::new(now),
             next_trimmed_account_ids: BTreeMap::new(),
