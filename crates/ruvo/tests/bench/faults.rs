@@ -31,7 +31,9 @@ fn assert_at_least(report: &Value, pointer: &str, minimum: f64) {
 
 #[test]
 fn drop_packets_makes_a_node_unreachable_without_an_error() {
-    let report = run_without_violations(&build_workload("action = 'drop_packets', target = 'busiest'"), &[]);
+    // A device with a standby connection would be told to take over before its timeout.
+    let workload = build_workload("action = 'drop_packets', target = 'busiest'");
+    let report = run_without_violations(&format!("standby_connections = false\n{workload}"), &[]);
     assert_eq!(report["faults"][0]["midpoint_status"], json!([null]));
     assert_eq!(report["faults"][0]["unavailable_shard_count"], 0);
     assert_positive(&report, &["/faults/0/effect/dropped_packet_count", "/disconnect_counts/timeout"]);
