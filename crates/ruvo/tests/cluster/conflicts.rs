@@ -38,6 +38,10 @@ fn save_disk_copies(cluster: &TestCluster) {
     wait_until("the controller to record every shard", || {
         cluster.administrator().fetch_cluster_map().shards.iter().all(|shard| shard.has_started)
     });
+    // An added node creates its data directory some time after its process has started.
+    wait_until("every node to answer", || {
+        (0..cluster.nodes().len()).all(|index| cluster.get_node_state(index).is_some())
+    });
     kill_nodes(cluster.nodes());
     cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
     cluster.start_stopped_nodes();
@@ -144,6 +148,10 @@ async fn controller_that_recovered_from_old_disks_stops_and_supersedes_nothing()
     cluster.run_admin(&["split-shard", "0"]);
     wait_until("the split to complete", || {
         cluster.administrator().fetch_cluster_map().list_groups().all(ShardInfo::is_settled)
+    });
+    // An added node creates its data directory some time after its process has started.
+    wait_until("every node to answer", || {
+        (0..cluster.nodes().len()).all(|index| cluster.get_node_state(index).is_some())
     });
     kill_nodes(cluster.nodes());
     cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
