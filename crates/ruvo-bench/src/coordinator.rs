@@ -25,6 +25,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, getrlimit};
 use ruvo_checker::DeviceNumber;
 use ruvo_controller::ClusterMap;
+use ruvo_protocol::GROUP_LOG_FEATURE_VERSION;
 use ruvo_relay::admin::{AdminClient, AdminConfig};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
@@ -263,7 +264,9 @@ fn run_with_devices<T>(
         is_interrupted,
     };
 
-    let sdk_sample = SdkSample::start(&directory.join("sdk-sample"), &client_config, &coordinator.workload)?;
+    let has_groups = cluster_map.is_none_or(|map| map.feature_version >= GROUP_LOG_FEATURE_VERSION);
+    let sdk_sample =
+        SdkSample::start(&directory.join("sdk-sample"), &client_config, &coordinator.workload, has_groups)?;
     // Among many machines some may be lost for good, which must not cost the results of the others.
     let remote_count = if has_remote_workers { worker_count as usize } else { 0 };
     coordinator.workers.max_failure_count = remote_count / GENERATORS_PER_SETUP_FAILURE;

@@ -395,6 +395,11 @@ impl Session {
         matches!(self.state, State::Established { .. })
     }
 
+    /// Whether the session waits for [`Self::connect`].
+    pub fn is_offline(&self) -> bool {
+        matches!(self.state, State::Offline)
+    }
+
     /// Whether the session has ended with [`Event::Stopped`].
     pub fn is_stopped(&self) -> bool {
         matches!(self.state, State::Stopped)

@@ -40,9 +40,16 @@ pub struct SdkSample {
 }
 
 impl SdkSample {
-    /// Creates the accounts, with their stores in `directory`, and starts their traffic.
-    pub fn start(directory: &Path, config: &ClientConfig, workload: &Workload) -> anyhow::Result<Self> {
-        let traffic = SampleTraffic::create(directory, config, workload).context("cannot set up the SDK sample")?;
+    /// Creates the accounts, with their stores in `directory`, and starts their traffic. Without `has_groups`, they have
+    /// only direct conversations.
+    pub fn start(
+        directory: &Path,
+        config: &ClientConfig,
+        workload: &Workload,
+        has_groups: bool,
+    ) -> anyhow::Result<Self> {
+        let traffic =
+            SampleTraffic::create(directory, config, workload, has_groups).context("cannot set up the SDK sample")?;
         let (check_sender, check_receiver) = mpsc::sync_channel(1);
         let thread = std::thread::spawn(move || traffic.run_until_check(&check_receiver));
         Ok(Self { check_sender: Some(check_sender), thread: Some(thread) })
@@ -88,7 +95,7 @@ struct SampleTraffic {
 }
 
 impl SampleTraffic {
-    fn create(directory: &Path, config: &ClientConfig, workload: &Workload) -> Result<Self, Error> {
+    fn create(directory: &Path, config: &ClientConfig, workload: &Workload, has_groups: bool) -> Result<Self, Error> {
         let mut accounts = Vec::new();
         for account_index in 0..ACCOUNT_COUNT {
             let build_path =
@@ -101,7 +108,7 @@ impl SampleTraffic {
             accounts.push(SampleAccount { devices, offline_index: 0 });
         }
         let mut conversation_ids = Vec::new();
-        for members in CONVERSATION_MEMBERS {
+        for members in CONVERSATION_MEMBERS.into_iter().take_while(|members| has_groups || members.len() == 2) {
             let creator = &accounts[members[0]].devices[0];
             let others: Vec<_> = members[1..].iter().map(|&index| accounts[index].devices[0].account_id()).collect();
             let receipt = match others[..] {
@@ -143,8 +150,10 @@ impl SampleTraffic {
         for _ in 0..=RECOVERY_ROUND_COUNT {
             self.sync_devices()?;
         }
-        let compared_history_count =
-            CONVERSATION_MEMBERS.iter().map(|members| members.len() * DEVICES_PER_ACCOUNT).sum();
+        let compared_history_count = CONVERSATION_MEMBERS[..self.conversation_ids.len()]
+            .iter()
+            .map(|members| members.len() * DEVICES_PER_ACCOUNT)
+            .sum();
         let summary = SdkSampleReport {
             account_count: ACCOUNT_COUNT,
             device_count: ACCOUNT_COUNT * DEVICES_PER_ACCOUNT,
@@ -155,7 +164,7 @@ impl SampleTraffic {
     }
 
     fn submit_operation(&mut self) -> Result<(), Error> {
-        let conversation_index = self.random.random_range(..CONVERSATION_MEMBERS.len());
+        let conversation_index = self.random.random_range(..self.conversation_ids.len());
         let author_index = *CONVERSATION_MEMBERS[conversation_index].choose(&mut self.random).expect("it has members");
         let offline_index = self.accounts[author_index].offline_index;
         let online_index = (offline_index + self.random.random_range(1..DEVICES_PER_ACCOUNT)) % DEVICES_PER_ACCOUNT;
@@ -234,8 +243,8 @@ impl SampleTraffic {
     /// Compares the digests within each account, and each device's messages with the authors' record.
     fn compare_histories(&self) -> Result<Report, Error> {
         let mut report = Report::default();
-        for (conversation_index, members) in CONVERSATION_MEMBERS.into_iter().enumerate() {
-            let conversation_id = self.conversation_ids[conversation_index];
+        for (conversation_index, &conversation_id) in self.conversation_ids.iter().enumerate() {
+            let members = CONVERSATION_MEMBERS[conversation_index];
             let sent_messages = self.messages.iter().filter(|message| message.conversation_index == conversation_index);
             let expected: BTreeSet<_> = sent_messages.map(|message| (message.id, message.is_deleted)).collect();
             for account in members.iter().map(|&index| &self.accounts[index]) {

@@ -136,6 +136,9 @@ impl fmt::Display for StepReport {
              ({connected_p99:.1} ms if connected), {refused_count} refusals, stall {max_stall_ms} ms, \
              slowest send {max_send_wait_ms} ms, lag {generator_lag_p99_ms:.1} ms"
         )?;
+        if self.uninterrupted_ack_ms.count < self.ack_ms.count {
+            write!(formatter, ", uninterrupted generators' ack p99 {:.1} ms", self.uninterrupted_ack_ms.p99)?;
+        }
         if let Some(cpu_us) = self.cost.relay_cpu_us_per_operation {
             write!(formatter, ", relay CPU {cpu_us:.0} µs per operation")?;
         }

@@ -111,10 +111,11 @@ impl Device {
 
     /// Connects or disconnects as needed. A device that goes offline first waits for the outcome of its sends.
     pub fn update_connection(&mut self, now: Instant) {
-        if self.online_from_us.is_some() || self.task.is_some() || !self.pending_sends.is_empty() {
-            self.session.connect(now);
-        } else {
+        if self.online_from_us.is_none() && self.task.is_none() && self.pending_sends.is_empty() {
             self.session.disconnect();
+        } else if self.task.is_some() || self.session.is_offline() {
+            // A further call would end the backoff that the SDK has while it is idle.
+            self.session.connect(now);
         }
     }
 
