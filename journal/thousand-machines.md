@@ -98,3 +98,8 @@ Only the interval matters for the CPU time. The p99 does not rank these rows: at
 **Does the whole run pass with those settings?** On 45 machines it did, with a p99 of 254 ms at 150 operations/s per machine. A shorter run of a88e4a76 had 154 ms.
 
 **Wrong guess.** From the packets, I expected 996 nodes to saturate well below 150,000 operations/s, and to keep 250 ms only up to 50,000.
+
+## Default settings
+
+**Question.** Now that a node moves devices only as fast as their traffic justifies, does shedding settle on one-core machines with colocated devices? 45 machines with the grid answer that,
+and one machine cannot, since its nodes do not lose CPU time independently.

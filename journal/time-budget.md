@@ -214,3 +214,8 @@ The backlogs were fresh, since only a local cluster can age them.
 
 **Question.** With the retry timeout of 4 s, what starts each episode of the tail on 75 machines: a relay node, a generator's machine or a link? Does shedding, or the commit interval, change it?
 One machine has too few cores for that rate, and its nodes are not slow independently of each other.
+
+# A zone's return, on a small cluster
+
+**Question.** Do connected devices keep their latency at a zone's return if the accumulated sends yield, and does the new pacing drain the backlogs sooner? The same load per node on 12 relay machines answers that.
+One shared machine cannot, because the cut-off generators and the returning nodes take the CPU time of the surviving nodes.
