@@ -103,3 +103,7 @@ Only the interval matters for the CPU time. The p99 does not rank these rows: at
 
 **Question.** Now that a node moves devices only as fast as their traffic justifies, does shedding settle on one-core machines with colocated devices? 45 machines with the grid answer that,
 and one machine cannot, since its nodes do not lose CPU time independently.
+
+# The final design
+
+**Question.** Do 1,000 cores carry 150,000 operations/s within 250 ms at default settings, without the sends of 35 s and the stall of 12 s? The number of peers that a node meets grows with the cluster.

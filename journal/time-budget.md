@@ -219,3 +219,7 @@ One machine has too few cores for that rate, and its nodes are not slow independ
 
 **Question.** Do connected devices keep their latency at a zone's return if the accumulated sends yield, and does the new pacing drain the backlogs sooner? The same load per node on 12 relay machines answers that.
 One shared machine cannot, because the cut-off generators and the returning nodes take the CPU time of the surviving nodes.
+
+# The final design
+
+**Question.** With the new admission, shedding and pacing, which targets of the peak, its faults and the regional outage do 75 machines meet? One machine has too few cores for that rate.
