@@ -13,7 +13,7 @@ Every device must erase a message at about the same time, without an operation t
 | When it starts | At the relay's timestamp | The first reading differs between devices, and would need an operation. The author's clock can be wrong |
 | Edits | They carry their message's lifetime, and are erased with it | An edit that arrives without its message would otherwise stay |
 | The clock | The device's, corrected by its last difference from the relay's | With the relay's alone, nothing expires on a device that is offline |
-| A clock that jumps forward | The early erasure is noticed at the next connection, and the messages are fetched again | Treating it as final loses messages on one wrong setting of the clock |
+| A clock that jumps forward | The wall clock only hides a message. The relay's last time plus the uptime since erases it. That needs no boot ID: after a reboot the sum is still a lower bound | Erasing by the wall clock and fetching again, which was the first design, loses the message if no other device has it. Erasing only when connected keeps texts on an offline phone. A device that reboots offline does that now |
 | The guard against discarding an only copy | A flag of its own for erased messages | The flag of pruning would have turned the guard off for every conversation with a lifetime |
 | The backup | Each segment records its first expiry, and the next `back_up` after it rewrites that segment | Filtering at recovery leaves the text readable to whoever has the recovery key |
 

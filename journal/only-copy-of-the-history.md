@@ -40,9 +40,23 @@ Two losses remained. The answer, or a later note, could expire in the other devi
 A pruning sends the own devices the timestamp of the last pruned message of each conversation, and so does each answer to one of them. A device that
 has pruned needs force to revoke one that has not, even if a third one has the messages: it cannot know who has supplied that one.
 
+## A pruning that is offline
+
+A laptop pruned offline, and the phone then revoked itself on the evidence of the laptop's trimmed mailbox. Either the pruning or the revocation must wait for the other device.
+
+| Option | Result |
+|---|---|
+| The other device confirms each self-revocation | Rejected on paper. Every self-revocation needs a second device online, and that one can still prune offline after its confirmation |
+| `prune_history` fails offline | Rejected on paper. The call has no timeout, and an app that prunes at its start would never succeed |
+| Hide at once, keep the bytes until the report is in the mailboxes, and undo the pruning if the device list then shows a self-revocation | Chosen. It needs the table `retained_contents`. An offline pruning frees no space on an account with several devices |
+
+The revoking device also reads its mailbox again after its wait. That wait was 4 s, less than the download of 300,000 messages. It is now a quarter of the
+caller's remaining timeout, and starts again whenever the other mailbox advances. No fixed time decides a test that expects success; a refusal takes longer.
+
 ## What remains
 
-- A pruning is unknown until its device connects.
+- A pruning can complete between the other device's last check and its append. The result equals that of a pruning after the revocation.
+  Closing that needs a condition in `AppendDeviceList`, which is a new feature version.
 - A message to another account counts as copied once it is acknowledged. It is lost, with a gap, if it then expires in every mailbox.
 - A node before 0.3.0 cannot check a mailbox, and the device then assumes that everything is stored.
 - A recovered device revokes earlier devices that never answered without force, or every recovery would need it. A recovery of an account with

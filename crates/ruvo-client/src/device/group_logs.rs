@@ -190,7 +190,12 @@ impl GroupLogs {
             return Ok(Readiness::Waiting);
         }
         let epoch = match log.epoch {
-            Some((_, check_id)) if self.heads.find_passed_check_id() < Some(check_id) => return Ok(Readiness::Waiting),
+            Some((_, check_id)) if self.heads.find_passed_check_id() < Some(check_id) => {
+                if check_id == self.heads.compute_next_check_id() {
+                    self.heads.request_check();
+                }
+                return Ok(Readiness::Waiting);
+            }
             Some((epoch, _)) => epoch,
             None if status.position.version == 0 => 0,
             None => {
@@ -370,7 +375,11 @@ impl GroupLogs {
         let (start, relay_head) = (page.start.unwrap_or_default(), page.head.unwrap_or_default());
         let log = self.logs.entry(id).or_default();
         if log.epoch.is_none_or(|(epoch, _)| epoch != page.epoch) {
-            (log.epoch, log.repaired_position) = (Some((page.epoch, self.heads.request_check())), None);
+            // After the session's own creation of the log, only a further append needs that check.
+            let is_new_log = log.epoch.is_none()
+                && log.append.as_ref().is_some_and(|it| it.base.0.version == 0 && it.refusal.is_none());
+            let check_id = if is_new_log { self.heads.compute_next_check_id() } else { self.heads.request_check() };
+            (log.epoch, log.repaired_position) = (Some((page.epoch, check_id)), None);
         }
         let old_version = load_status(context, id)?.position.version;
         let stored_start = context.history.run(&context.store, |it| it.find_group_position(id, start.version))?;

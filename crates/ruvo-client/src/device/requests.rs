@@ -45,7 +45,10 @@ impl Device {
         if let Some(request) = self.registration.poll_lost_revocation(context)? {
             uplink.send_request(request::Kind::AppendDeviceList(request), Purpose::LostRevocation);
         }
-        self.record_update.start_if_due(context, &mut uplink, &self.sync)?;
+        // Each uploaded group would cause another update, and all of them count against the account's rate limit.
+        if !self.outbox.has_unexamined_entries() {
+            self.record_update.start_if_due(context, &mut uplink, &self.sync)?;
+        }
         self.sync.request_blocked_accounts(&mut uplink);
         self.mute_upload.send_request(context, &mut uplink)?;
         self.group_logs.send_requests(context, &mut uplink, now)?;

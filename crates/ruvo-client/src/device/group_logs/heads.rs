@@ -43,8 +43,12 @@ impl HeadListing {
     }
 
     pub fn request_check(&mut self) -> u64 {
-        self.requested_id = self.started_id + 1;
+        self.requested_id = self.compute_next_check_id();
         self.requested_id
+    }
+
+    pub fn compute_next_check_id(&self) -> u64 {
+        self.started_id + 1
     }
 
     pub fn find_passed_check_id(&self) -> Option<u64> {

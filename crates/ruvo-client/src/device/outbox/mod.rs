@@ -71,7 +71,11 @@ impl Outbox {
 
     /// Whether an entry waits for a group's log, or may do so beyond the window.
     pub fn is_waiting_for_groups(&self) -> bool {
-        self.logged_groups.is_waiting() || self.window.deadline().is_some()
+        self.logged_groups.is_waiting() || self.has_unexamined_entries()
+    }
+
+    pub fn has_unexamined_entries(&self) -> bool {
+        self.window.deadline().is_some()
     }
 
     /// If an operation needs the relay's `finalize-upgrade`, returns when the device must log in again.
