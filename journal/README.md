@@ -14,7 +14,7 @@ Each file records a problem, the options that were tried with their numbers, and
   [five-voters](five-voters.md), [log-only-voters](log-only-voters.md), [hedging-budget](hedging-budget.md), [regions](regions.md), [rollback-detection](rollback-detection.md),
   [node-returns](node-returns.md), [rolling-restart](rolling-restart.md), [deleting-old-gates](deleting-old-gates.md), [wrong-clocks](wrong-clocks.md),
   [indistinguishable-executions](indistinguishable-executions.md), [limits-of-evidence](limits-of-evidence.md)
-- **Storage:** [mailbox-runs](mailbox-runs.md), [mailbox-storage](mailbox-storage.md), [value-log](value-log.md), [compact-checkpoints](compact-checkpoints.md),
+- **Storage:** [mailbox-runs](mailbox-runs.md), [storage-targets](storage-targets.md), [mailbox-storage](mailbox-storage.md), [value-log](value-log.md), [compact-checkpoints](compact-checkpoints.md),
   [expiry](expiry.md), [backlog-drain](backlog-drain.md), [outbox-backlog](outbox-backlog.md), [full-disk](full-disk.md), [damaged-disks](damaged-disks.md),
   [disk-verification](disk-verification.md), [object-store](object-store.md)
 - **Routing and control:** [controller](controller.md), [moves-and-splits](moves-and-splits.md), [forwarding-at-scale](forwarding-at-scale.md),

@@ -42,3 +42,7 @@ second and node. The mean answer time of forwards was no usable signal: it is th
 
 They encrypt and write the pages, and up to 16 MiB could wait for one while the node's rounds were short. The age of the oldest
 waiting output now counts as the round's length. This came from reading the code, and was not measured.
+
+## Later
+
+The absolute threshold made a large cluster drain at 14 MB/s per node. [A rate that follows the added delay](storage-targets.md#backlogs-that-return-together) has replaced it.

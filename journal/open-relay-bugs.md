@@ -67,4 +67,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 
 `disk_that_its_own_backlog_fills_recovers_when_the_other_replicas_trim_it` timed out once with 32 tests on four busy cores, and passed 24 repetitions. The disk of 256 MB became full with 26 MB
 left, its replicas were suspended 2.6 s later, and a write of 940 KiB then waited for space for good. The other two nodes served. The budget does not count a running merge's output or the next WAL
-segment, and a merge's commit queues behind a waiting checkpoint. Neither cause is confirmed.
+segment, and a merge's commit queues behind a waiting checkpoint. Neither cause is confirmed. [Both, and a third](storage-targets.md#a-node-that-fills-its-own-disk), have since been fixed.
