@@ -6,7 +6,7 @@ Each file records a problem, the options that were tried with their numbers, and
 
 - **Speed of the main job:** [hot-path](hot-path.md), [adaptive-batching](adaptive-batching.md), [commit-interval](commit-interval.md), [commit-slots](commit-slots.md),
   [resident-accounts](resident-accounts.md), [round-latency](round-latency.md), [sparse-traffic](sparse-traffic.md), [relay-memory](relay-memory.md),
-  [login-cost](login-cost.md), [threads](threads.md), [million-connections](million-connections.md), [short-logins](short-logins.md), [node-structure](node-structure.md), [send-protocol](send-protocol.md)
+  [login-cost](login-cost.md), [threads](threads.md), [event-loop-offloading](event-loop-offloading.md), [million-connections](million-connections.md), [short-logins](short-logins.md), [node-structure](node-structure.md), [send-protocol](send-protocol.md)
 - **Load and overload:** [load-following](load-following.md), [overload](overload.md), [sends-after-an-outage](sends-after-an-outage.md), [withdrawal](withdrawal.md), [full-links](full-links.md),
   [slow-links](slow-links.md), [relay-limits](relay-limits.md), [reconnect-storms](reconnect-storms.md), [load-balancer](load-balancer.md)
 - **Replication and recovery:** [multi-raft](multi-raft.md), [replica-recovery](replica-recovery.md), [recovery-authority](recovery-authority.md),

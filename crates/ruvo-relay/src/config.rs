@@ -162,7 +162,7 @@ pub struct TransportOptions {
     /// The threads that decode and apply the log entries of followers under load. With 0, the node's thread does. The default
     /// is one for every four of those cores, up to two.
     pub apply_thread_count: Option<usize>,
-    /// With 1, a thread serves the sockets of the peers while the node's thread is busy. The default is 1 from four of those
+    /// With 1, a thread serves the sockets of the peers while the node's thread is busy. The default is 1 from six of those
     /// cores, and otherwise 0.
     pub peer_thread_count: Option<usize>,
     /// The least time between the starts of two rounds of a saturated event loop. A less busy loop waits less. With 0,

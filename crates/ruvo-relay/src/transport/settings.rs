@@ -23,7 +23,9 @@ const REDIRECT_SOCKET_DIVISOR: usize = 32;
 /// The node's thread cannot keep more I/O threads busy.
 const MAX_DEFAULT_IO_THREAD_COUNT: usize = 4;
 const MAX_DEFAULT_APPLY_THREAD_COUNT: usize = 2;
-const MIN_PEER_THREAD_CORE_COUNT: usize = 4;
+/// The peer thread takes 18% from a busy event loop, and adds 6% to the CPU time. On four cores, which are then all in use, that
+/// gave no capacity. Turn it on wherever the loop is saturated beside idle cores. See `journal/event-loop-offloading.md`.
+const MIN_PEER_THREAD_CORE_COUNT: usize = 6;
 
 /// Everything that a [`super::Transport`] needs besides its listeners.
 pub struct TransportSettings {
