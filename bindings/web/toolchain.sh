@@ -7,7 +7,7 @@ export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$PWD/target}/wasm
 TOOL_DIRECTORY=$CARGO_TARGET_DIR/tools
 # The store uses none of these extensions.
 export SQLITE_WASM_RS_FLAGS
-SQLITE_WASM_RS_FLAGS=$(echo -USQLITE_ENABLE_{DBSTAT_VTAB,FTS5,MATH_FUNCTIONS,PREUPDATE_HOOK,RTREE,SESSION})
+SQLITE_WASM_RS_FLAGS=$(echo -USQLITE_ENABLE_{DBSTAT_VTAB,FTS5,MATH_FUNCTIONS,PREUPDATE_HOOK,RTREE,SESSION} -DSQLITE_OMIT_JSON)
 
 if ! command -v "${CC_wasm32_unknown_unknown:-clang}" >/dev/null; then
     echo "SQLCipher needs clang for WebAssembly. On Debian, run: apt-get install clang llvm" >&2
