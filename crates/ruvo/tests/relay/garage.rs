@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::{Child, Command};
 
+use rusty_s3::{Bucket, Credentials, UrlStyle};
 use ruvo_relay::S3Config;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -15,6 +16,7 @@ const REGION: &str = "garage";
 
 pub struct Garage {
     pub config: S3Config,
+    pub credentials: Credentials,
     process: Child,
     directory: TempDir,
     /// They keep the ports from being assigned to other sockets.
@@ -44,6 +46,7 @@ impl Garage {
         let (endpoint, bucket, region) = (format!("http://{s3_address}"), BUCKET.to_owned(), REGION.to_owned());
         let garage = Self {
             config: S3Config { endpoint, bucket, region, uses_path_style: true, credentials_file },
+            credentials: Credentials::new(ACCESS_KEY_ID, &secret),
             process: build_command(directory.path(), "server").spawn().expect("garage is in PATH"),
             directory,
             _port_guards: port_guards,
@@ -60,6 +63,10 @@ impl Garage {
             wait_until(|| garage.run_command(&arguments));
         }
         garage
+    }
+
+    pub fn build_bucket(&self) -> Bucket {
+        Bucket::new(self.config.endpoint.parse().unwrap(), UrlStyle::Path, BUCKET, REGION).unwrap()
     }
 
     /// Returns the output of a successful command.

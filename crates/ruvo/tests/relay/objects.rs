@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use reqwest::{Method, StatusCode};
+use rusty_s3::S3Action;
+use rusty_s3::actions::ListObjectsV2;
+use ruvo_client::{Client, Direction};
 use ruvo_cluster::LocalCluster;
 use ruvo_protocol::limits::{MAX_OBJECT_BYTES, OBJECT_CHUNK_BYTES};
 use ruvo_protocol::wire::{self, ErrorCode, GetObjectUrls, ObjectKind, ObjectMethod, request, response};
@@ -185,6 +188,39 @@ fn garage_serves_exactly_what_a_url_permits() {
 fn garage_loses_only_expired_and_unused_objects() {
     let garage = Garage::start();
     check_sweeps(Some(garage.config.clone()));
+}
+
+#[test]
+#[ignore = "needs garage in PATH; .ci/run installs it and runs this test"]
+fn garage_gets_the_backup_segments_again_that_it_has_lost_or_changed() {
+    let garage = Garage::start();
+    let cluster = start_store_cluster(Some(garage.config.clone()), Duration::from_hours(1));
+    let (bucket, credentials) = (garage.build_bucket(), Some(&garage.credentials));
+    let send_action = |method, url: reqwest::Url, body: &[u8]| send_http_request(method, url.as_str(), body).unwrap();
+    let (directory, config, texts) = (cluster.directory(), cluster.client_config(), ["deleted", "intact", "changed"]);
+    let (phone, recovery_key) = Client::create_account(directory.join("phone"), config, None, TIMEOUT).unwrap();
+    let id = phone.open_direct_conversation(phone.account_id()).unwrap().conversation_id;
+    phone.enable_backup(TIMEOUT).unwrap();
+    let mut segment_keys = Vec::new();
+    for text in texts {
+        phone.wait_for_acknowledgement(&phone.send_text(id, text).unwrap(), TIMEOUT).unwrap();
+        phone.back_up(TIMEOUT).unwrap();
+        let listing = send_action(Method::GET, bucket.list_objects_v2(credentials).sign(TIMEOUT), &[]);
+        let objects = ListObjectsV2::parse_response(str::from_utf8(&listing).unwrap()).unwrap().contents;
+        let mut keys = objects.into_iter().map(|object| object.key);
+        segment_keys.push(keys.find(|key| key.contains("backups") && !segment_keys.contains(key)).unwrap());
+    }
+    let mut bytes = send_action(Method::GET, bucket.get_object(credentials, &segment_keys[2]).sign(TIMEOUT), &[]);
+    bytes[0] ^= 1;
+    send_action(Method::PUT, bucket.put_object(credentials, &segment_keys[2]).sign(TIMEOUT), &bytes);
+    send_action(Method::DELETE, bucket.delete_object(credentials, &segment_keys[0]).sign(TIMEOUT), &[]);
+    phone.back_up(TIMEOUT).unwrap();
+    drop(phone);
+
+    let recovered = Client::recover_account(directory.join("recovered"), config, &recovery_key, TIMEOUT).unwrap();
+    recovered.sync(TIMEOUT).unwrap();
+    let messages = recovered.read_messages(id, Direction::Forward, None, 10).unwrap();
+    assert_eq!(Vec::from_iter(messages.iter().map(|message| message.text().unwrap())), texts);
 }
 
 #[test]
