@@ -6,19 +6,19 @@ use std::path::Path;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_fuzz::cluster::{Cluster, START_TIME_MS};
-use ruvo_fuzz::device::{ACCOUNTS, drive_session, issue_token, queue_traffic, start_session};
+use ruvo_fuzz::device::{ACCOUNTS, drive_session, encode_signal, issue_token, queue_traffic, start_session};
 use ruvo_fuzz::disk::BACKUP_MAGIC;
 use ruvo_fuzz::node::{CONNECTION_COUNT, PEER_NODE_COUNT, build_peer_channel, start_connected_cluster};
 use ruvo_fuzz::shard::{RESTART_CHANNEL, RUN_TABLE, Replica};
 use ruvo_fuzz::{Script, Step};
 use ruvo_history::testing::Simulation;
-use ruvo_history::{Attachment, AttachmentObject, MemoryStore};
+use ruvo_history::{Attachment, AttachmentObject, Content, ConversationId, MemoryStore};
 use ruvo_node::ConnectionId;
 use ruvo_node::peer_wire::{PeerFrame, PeerMessage, peer_message};
 use ruvo_protocol::wire::request::Kind as Request;
 use ruvo_protocol::wire::{
-    ClaimPrekeys, ClientFrame, GetLinkRecord, GetRecoveryRecord, Prekey, PublishPrekeys, PutLinkRecord,
-    PutRecoveryRecord, client_message,
+    ClaimPrekeys, ClientFrame, DeviceHeader, GetLinkRecord, GetRecoveryRecord, Prekey, PublishPrekeys, PutLinkRecord,
+    PutRecoveryRecord, SendSignal, SignalRecipient, client_message,
 };
 use ruvo_protocol::{DeviceIndex, ShardId};
 use ruvo_replication::StateReader;
@@ -47,6 +47,7 @@ fn main() {
     );
     write_input("server_frames", 0, recorder.server_steps);
     write_attachment_input();
+    write_signal_input();
 
     let mut recorder = Recorder::record(PEER_NODE_COUNT);
     let entries = write_peer_inputs(&recorder);
@@ -82,6 +83,15 @@ fn build_requests() -> Vec<Request> {
         Request::PutLinkRecord(PutLinkRecord { link_id: link_id.clone(), record: "link".into() }),
         Request::GetLinkRecord(GetLinkRecord { link_id }),
         Request::PutRecoveryRecord(PutRecoveryRecord { record: "recovery".into() }),
+        Request::SendSignal(SendSignal {
+            recipients: Vec::from_iter(ACCOUNTS.iter().map(|account| SignalRecipient {
+                account_id: account.account_id().to_bytes(),
+                headers: [1, 2].map(|device_index| DeviceHeader { device_index, header: "header".into() }).into(),
+            })),
+            body: "signal".into(),
+            is_call_offer: true,
+            ..SendSignal::default()
+        }),
     ]
 }
 
@@ -247,6 +257,16 @@ fn write_attachment_input() {
         Step::new(0, attachment.with_caption("Look").unwrap().encode_content(None, ruvo_history::OperationId([4; 16])))
     };
     write_input("attachments", 0, [0, 1 << 20, 100 << 20].map(build_step).into());
+}
+
+fn write_signal_input() {
+    let build_step = |is_call_offer| {
+        Step::new(
+            0,
+            encode_signal(ConversationId([1; 16]), &Content::from_text("typing"), is_call_offer, START_TIME_MS),
+        )
+    };
+    write_input("signals", 0, [false, true].map(build_step).into());
 }
 
 fn write_operation_input(seed: usize) {

@@ -7,9 +7,11 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_client::history_store::SqliteHistoryStore;
 use ruvo_client::store::{Durability, Store};
-use ruvo_client::{LinkCode, RecoveryKey};
+use ruvo_client::{DeviceId, LinkCode, RecoveryKey, Signal};
 use ruvo_history::testing::TestDevice;
-use ruvo_history::{Attachment, Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
+use ruvo_history::{
+    Attachment, Content, ConversationId, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector,
+};
 use ruvo_protocol::wire::{
     ClaimPrekeys, DeviceHeader, DeviceListChange, DeviceListEntry, GetDeviceList, Recipient, RecipientListName, Send,
     SignUpClaims, SignUpToken, request,
@@ -152,6 +154,33 @@ pub fn check_attachments(steps: &[Step]) {
         assert_eq!(chunk_count, attachment.object.chunk_hashes.len());
         let bytes = attachment.encode_content(content.relates_to, ruvo_history::OperationId([1; 16]));
         assert_eq!(Attachment::decode_content(bytes).unwrap().1, Some(attachment));
+    }
+}
+
+/// `SignalPlaintext` of `signal.proto`, which is private to the client.
+#[derive(Clone, PartialEq, Message)]
+struct SignalPlaintext {
+    #[prost(bytes = "bytes", tag = "1")]
+    conversation_id: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    content: Bytes,
+    #[prost(bool, tag = "3")]
+    is_call_offer: bool,
+    #[prost(uint64, tag = "4")]
+    time_ms: u64,
+}
+
+pub fn encode_signal(id: ConversationId, content: &Content, is_call_offer: bool, time_ms: u64) -> Bytes {
+    let (conversation_id, content) = (id.to_bytes(), content.encode([0; 16]));
+    SignalPlaintext { conversation_id, content, is_call_offer, time_ms }.encode_to_vec().into()
+}
+
+/// Each step is the plaintext of a signal.
+pub fn check_signals(steps: &[Step]) {
+    let decode_signal = |plaintext| Signal::decode(plaintext, ACCOUNTS[0].account_id(), DeviceId([1; 16]));
+    for signal in steps.iter().filter_map(|step| decode_signal(step.data.clone())) {
+        let plaintext = encode_signal(signal.conversation_id, &signal.content, signal.is_call_offer, signal.time_ms);
+        assert_eq!(decode_signal(plaintext), Some(signal));
     }
 }
 

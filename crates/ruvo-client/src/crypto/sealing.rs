@@ -27,7 +27,11 @@ pub fn seal_message(key: &[u8; 32], message: &impl Message) -> Bytes {
 
 /// Returns the message if `sealed` was sealed with `key`.
 pub fn unseal_message<M: Message + Default>(key: &[u8; 32], sealed: &[u8]) -> Option<M> {
+    M::decode(&unseal_bytes(key, sealed)?[..]).ok()
+}
+
+/// Like [`unseal_message`], without decoding.
+pub fn unseal_bytes(key: &[u8; 32], sealed: &[u8]) -> Option<Vec<u8>> {
     let (nonce, ciphertext) = sealed.split_first_chunk::<NONCE_BYTES>()?;
-    let plaintext = XChaCha20Poly1305::new(key.into()).decrypt(nonce.into(), ciphertext).ok()?;
-    M::decode(&plaintext[..]).ok()
+    XChaCha20Poly1305::new(key.into()).decrypt(nonce.into(), ciphertext).ok()
 }

@@ -9,7 +9,7 @@ use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
 use zeroize::Zeroizing;
 
 use super::attachment::{decrypt_chunk, encrypt_chunk, hash_chunk};
-use super::sealing::{derive_key, seal_message, unseal_message};
+use super::sealing::{derive_key, seal_message, unseal_bytes};
 use crate::wire::SignalPlaintext;
 
 /// Beyond it, the cache is emptied.
@@ -44,11 +44,11 @@ impl SignalCipher {
         (body, peers.iter().filter_map(build_header).collect())
     }
 
-    /// Returns `None` unless `sender` has sealed `body` for this device. Another recipient cannot, although it has the body's key.
-    pub fn open_signal(&mut self, (sender, identity_key): Peer, body: &[u8], header: &[u8]) -> Option<SignalPlaintext> {
+    /// Returns the encoded plaintext if `sender` has sealed `body` for this device. Another recipient cannot, although it has the body's key.
+    pub fn open_signal(&mut self, (sender, identity_key): Peer, body: &[u8], header: &[u8]) -> Option<Vec<u8>> {
         let key = self.derive_header_key(identity_key, [sender, self.address], &hex::encode(hash_chunk(body)))?;
         let body_key = Zeroizing::new(decrypt_chunk(&key, 0, header.to_vec())?);
-        unseal_message(body_key[..].try_into().ok()?, body)
+        unseal_bytes(body_key[..].try_into().ok()?, body)
     }
 
     fn derive_header_key(
@@ -73,6 +73,7 @@ impl SignalCipher {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use ruvo_protocol::{AccountId, DeviceIndex};
 
     use super::*;
@@ -90,7 +91,7 @@ mod tests {
         let plaintext = SignalPlaintext { content: "typing".into(), ..SignalPlaintext::default() };
         let (body, headers) = alice.seal_signal(&plaintext, &[bob_peer, (carol_peer.0, [0; 32])]);
         let [(_, header)] = &headers[..] else { panic!("a key of low order must get no header") };
-        assert_eq!(bob.open_signal(alice_peer, &body, header).as_ref(), Some(&plaintext));
+        assert_eq!(bob.open_signal(alice_peer, &body, header), Some(plaintext.encode_to_vec()));
         assert_eq!(carol.open_signal(alice_peer, &body, header), None);
         assert_eq!(alice.open_signal(bob_peer, &body, header), None, "a reflection");
         assert_eq!(bob.open_signal((carol_peer.0, alice_peer.1), &body, header), None, "a copied identity key");

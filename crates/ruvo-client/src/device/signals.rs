@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use prost::Message;
 use ruvo_history::{Content, ConversationId, HistoryError};
 use ruvo_protocol::limits::{CALL_OFFER_LIFETIME, MAX_SIGNAL_RECIPIENT_COUNT};
 use ruvo_protocol::wire::{self, DeviceHeader, GroupRight, SendSignal, SignalRecipient};
@@ -41,6 +42,16 @@ pub struct Signal {
     pub is_call_offer: bool,
     /// The relay's time at its sending, in Unix milliseconds. It was at most 30 s before its report.
     pub time_ms: u64,
+}
+
+impl Signal {
+    /// Parses the plaintext that a device has sealed.
+    #[doc(hidden)]
+    pub fn decode(plaintext: Bytes, sender: AccountId, sender_device_id: DeviceId) -> Option<Self> {
+        let SignalPlaintext { conversation_id, content, is_call_offer, time_ms } = Message::decode(plaintext).ok()?;
+        let (conversation_id, content) = (conversation_id[..].try_into().ok()?, Content::decode(content).ok()?);
+        Some(Self { conversation_id, sender, sender_device_id, content, is_call_offer, time_ms })
+    }
 }
 
 #[derive(Default)]
@@ -167,18 +178,7 @@ impl Device {
             &signal.body,
             &signal.header,
         );
-        let parse_plaintext = |SignalPlaintext { conversation_id, content, is_call_offer, time_ms }| {
-            let (conversation_id, content) = (conversation_id[..].try_into().ok()?, Content::decode(content).ok()?);
-            Some(Signal {
-                conversation_id,
-                sender: account_id,
-                sender_device_id: device.id(),
-                content,
-                is_call_offer,
-                time_ms,
-            })
-        };
-        let Some(opened) = plaintext.and_then(parse_plaintext) else {
+        let Some(opened) = plaintext.and_then(|bytes| Signal::decode(bytes.into(), account_id, device.id())) else {
             return Ok(Outcome::Reported(Event::InvalidEnvelope {
                 sender,
                 reason: "the signal is malformed or forged".to_owned(),
