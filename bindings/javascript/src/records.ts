@@ -211,6 +211,10 @@ export interface SyncProgress {
   backlogCount: number;
   /** How many of them are stored, or have expired. */
   downloadedCount: number;
+  /** About how many operations the account's last answer to a gap has, as after a link. It is 0 until one arrives. */
+  historyCount: number;
+  /** How many of them have arrived. */
+  copiedCount: number;
   /** The operations that were applied since the device was opened. */
   appliedCount: number;
   /** The own operations from the first that is not acknowledged on. */

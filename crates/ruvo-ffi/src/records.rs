@@ -261,6 +261,10 @@ pub struct SyncProgress {
     pub backlog_count: u64,
     /// How many of them are stored, or have expired.
     pub downloaded_count: u64,
+    /// About how many operations the account's last answer to a gap has, as after a link. It is 0 until one arrives.
+    pub history_count: u64,
+    /// How many of them have arrived.
+    pub copied_count: u64,
     /// The operations that were applied since the client was opened.
     pub applied_count: u64,
     /// The own operations from the first that is not acknowledged on.
@@ -270,7 +274,8 @@ pub struct SyncProgress {
 impl From<sdk::SyncProgress> for SyncProgress {
     fn from(progress: sdk::SyncProgress) -> Self {
         let sdk::SyncProgress { backlog_count, downloaded_count, applied_count, pending_count, .. } = progress;
-        Self { backlog_count, downloaded_count, applied_count, pending_count }
+        let (history_count, copied_count) = (progress.history_count, progress.copied_count);
+        Self { backlog_count, downloaded_count, history_count, copied_count, applied_count, pending_count }
     }
 }
 

@@ -88,6 +88,12 @@ impl VersionVector {
         self.0.get(&stream).map_or_else(|| counters.clone(), |own_counters| subtract(counters, own_counters))
     }
 
+    /// Returns how many dots of `other` are not in the set.
+    pub fn count_missing(&self, other: &Self) -> u64 {
+        let ranges = other.iter().flat_map(|(stream, counters)| self.find_missing(stream, counters));
+        ranges.map(|range| range.end() - range.start() + 1).fold(0, u64::saturating_add)
+    }
+
     /// Returns the encoded `VersionVector` message.
     pub fn encode(&self) -> Bytes {
         wire::VersionVector::from(self).encode_to_vec().into()

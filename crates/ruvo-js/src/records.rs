@@ -143,6 +143,8 @@ define_records! {
     sdk::SyncProgress => |progress| json!({
         "backlogCount": progress.backlog_count,
         "downloadedCount": progress.downloaded_count,
+        "historyCount": progress.history_count,
+        "copiedCount": progress.copied_count,
         "appliedCount": progress.applied_count,
         "pendingCount": progress.pending_count,
     }),

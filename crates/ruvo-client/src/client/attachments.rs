@@ -19,7 +19,7 @@ use super::objects::{MAX_CONCURRENT_CHUNK_COUNT, Object, ObjectTransfer, READ_AH
 use super::runtime::run_blocking;
 use super::{Client, Deadline};
 use crate::crypto::attachment::{decrypt_chunk, encrypt_chunk, hash_chunk};
-use crate::device::compute_transferred_bytes;
+use crate::device::{UploadSource, compute_transferred_bytes};
 use crate::process::reseed_after_fork;
 use crate::store::AttachmentFile;
 use crate::{Error, Event, Receipt, Result, Upload};
@@ -51,6 +51,18 @@ impl Client {
         data: impl Stream<Item = Result<Bytes>> + Send,
         options: FileOptions,
     ) -> Result<Receipt> {
+        self.copy_file(conversation_id, None, size_bytes, data, options).await
+    }
+
+    /// Copies `data` into the store as a pending message. With a `source`, the next process repeats an interrupted copy.
+    async fn copy_file(
+        &self,
+        conversation_id: ConversationId,
+        source: Option<&UploadSource>,
+        size_bytes: u64,
+        data: impl Stream<Item = Result<Bytes>> + Send,
+        options: FileOptions,
+    ) -> Result<Receipt> {
         reseed_after_fork();
         let FileOptions { name, media_type, caption, thumbnail, relates_to } = options;
         let object = AttachmentObject { id: ObjectId(rand::random()), key: rand::random(), chunk_hashes: Vec::new() };
@@ -67,6 +79,7 @@ impl Client {
                 message_id,
                 attachment.clone(),
                 relates_to,
+                source,
                 copy.copied_chunk_count.subscribe(),
             )
         })?;

@@ -235,7 +235,7 @@ impl Client {
         let options = options.into();
         let (store, profile) = open_profile(&options, deadline).await?;
         let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
-            return Self::open_enrolled(&options.directory, store, profile);
+            return Self::open_enrolled(&options.directory, store, profile).await;
         };
         let mut device = NewDevice::load(store, profile)?;
         let code = device.build_link_code(link_secret, expires_at_ms);
@@ -319,13 +319,17 @@ impl Client {
     pub async fn open_async(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
         let options = options.into();
         let (store, profile) = open_profile(&options, &lock_timeout.into()).await?;
-        Self::open_enrolled(&options.directory, store, profile)
+        Self::open_enrolled(&options.directory, store, profile).await
     }
 
-    fn open_enrolled(directory: &Path, store: Store, profile: Profile) -> Result<Self> {
+    async fn open_enrolled(directory: &Path, store: Store, profile: Profile) -> Result<Self> {
         match profile.enrollment {
             Enrollment::Complete(membership) => {
-                Self::new(Device::open(store, profile.config, membership)?).inspect(Self::confirm_account)
+                let client = Self::new(Device::open(store, profile.config, membership)?)?;
+                client.confirm_account();
+                #[cfg(not(target_family = "wasm"))]
+                client.repeat_interrupted_copies().await?;
+                Ok(client)
             }
             Enrollment::Linking { .. } => Err(Error::LinkPending),
             Enrollment::SigningUp { .. } | Enrollment::Recovering => {

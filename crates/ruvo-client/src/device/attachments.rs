@@ -1,6 +1,7 @@
 //! The state of attachments, and the order and the retries of the tasks that the client's uploader runs.
 
 mod copies;
+mod sources;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use ruvo_history::{Attachment, ConversationId, Identity, OperationId};
 use ruvo_protocol::ObjectId;
+pub use sources::UploadSource;
 use tokio::sync::watch;
 pub use uploads::{Upload, UploadPlan};
 use web_time::Instant;
@@ -39,6 +41,8 @@ pub(super) struct AttachmentState {
     first_created_id: Option<i64>,
     copied_chunk_counts: BTreeMap<OperationId, watch::Receiver<usize>>,
     deferrals: BTreeMap<AttachmentTask, Deferral>,
+    /// The discarded uploads of the last process that can be repeated.
+    interrupted_copies: Vec<(UploadRow, UploadSource)>,
 }
 
 impl Device {
@@ -119,7 +123,7 @@ impl Device {
     /// Removes what a killed process has left.
     pub(super) fn clean_up_attachments(&mut self) -> Result<()> {
         self.has_unused_files = true;
-        self.discard_uncopied_uploads()?;
+        self.attachments.interrupted_copies = self.discard_uncopied_uploads()?;
         self.remove_unused_attachment_files();
         self.find_attachment_task().map(drop)
     }

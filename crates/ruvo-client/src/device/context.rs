@@ -27,6 +27,7 @@ pub struct Context {
     pub relay_time_ms: u64,
     pub expiry_clock: super::expiry_clock::ExpiryClock,
     pub counters: Counters,
+    pub answer_counts: super::progress::AnswerCounts,
     /// The events of committed transactions, followed by those of the open one.
     pub events: Vec<Event>,
     /// Whether the last step stopped at a limit on its duration.

@@ -62,7 +62,7 @@ mod uplink;
 
 use std::sync::Arc;
 
-pub use attachments::{AttachmentTask, Upload, UploadPlan, compute_transferred_bytes};
+pub use attachments::{AttachmentTask, Upload, UploadPlan, UploadSource, compute_transferred_bytes};
 pub use backup::{NewSegment, SegmentExpiries, SegmentIndex};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
@@ -149,6 +149,7 @@ impl Device {
                 prekeys: Default::default(),
                 relay_time_ms: 0,
                 counters: Counters::default(),
+                answer_counts: Default::default(),
                 events: Vec::new(),
                 has_more_work: false,
                 correspondent_version: 0,

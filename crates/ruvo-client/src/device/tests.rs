@@ -9,6 +9,7 @@ mod growth;
 mod receiving;
 mod restored_copies;
 mod sealing;
+mod signals;
 mod signed_operations;
 
 use std::time::{Duration, Instant};

@@ -402,7 +402,8 @@ impl<'a> Uplink<'a> {
     ) -> Result<()> {
         self.supply_abandoned_lists(context, &[peer], operations)?;
         let unproven_bitmap = super::unproven::encode_bitmap(&context.store, operations)?;
-        let batch = OperationBatch { unproven_bitmap, ..OperationBatch::from_operations(operations) };
+        let answer_progress = context.answer_counts.count_sent_batch(peer, operations.len());
+        let batch = OperationBatch { unproven_bitmap, answer_progress, ..OperationBatch::from_operations(operations) };
         self.send_olm_message(context, peer, device_message::Kind::Operations(batch))
     }
 

@@ -169,7 +169,7 @@ fn main() -> Result<()> {
         );
     }
     for _ in select_runs(Scenario::Signals, &programs[..1]) {
-        signals::measure_signals(&cluster)?;
+        signals::measure_signals(&cluster, arguments.repeat)?;
     }
     // It is last, since every later link would import the backup.
     if let runs @ [_, ..] = &select_runs(Scenario::Backup, &runs)[..] {

@@ -4,38 +4,52 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use ruvo_client::{Change, Client, Content, ConversationId, Direction, Event, Subscription};
+use ruvo_client::{Change, Client, Content, ConversationId, Direction, Event, StoreOptions, Subscription};
 use ruvo_cluster::LocalCluster;
 
-use crate::TIMEOUT;
 use crate::measured::Measurement;
+use crate::{TIMEOUT, link_device};
 
 const BACKLOG_COUNT: usize = 100_000;
 const IDLE_SIGNAL_COUNT: usize = 200;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
-/// Longer than the upload and the catch-up of the backlog.
+/// Longer than the upload and the catch-ups of the backlog.
 const LIFETIME: Duration = Duration::from_secs(60);
 
-pub fn measure_signals(cluster: &LocalCluster) -> Result<()> {
-    let create_account =
-        |name| Client::create_account(cluster.directory().join(name), cluster.client_config(), None, TIMEOUT);
-    let (sender, recipient) = (create_account("caller")?.0, create_account("callee")?.0);
-    let id = sender.open_direct_conversation(recipient.account_id())?.conversation_id;
+/// Each of `run_count` devices of one account catches up.
+pub fn measure_signals(cluster: &LocalCluster, run_count: usize) -> Result<()> {
+    let locate_store = |name: &str| StoreOptions::new(cluster.directory().join(name));
+    let create_account = |name| Client::create_account(locate_store(name), cluster.client_config(), None, TIMEOUT);
+    let (sender, mut recipients) = (create_account("caller")?.0, vec![create_account("callee")?.0]);
+    for index in 1..run_count {
+        let store = link_device(cluster, &recipients[0], locate_store(&format!("callee-{index}")))?;
+        recipients.push(Client::open(store, TIMEOUT)?);
+    }
+    let id = sender.open_direct_conversation(recipients[0].account_id())?.conversation_id;
     sender.set_message_lifetime(id, Some(LIFETIME))?;
-    recipient.sync(TIMEOUT)?;
-    recipient.disconnect();
+    for recipient in recipients.iter().cycle().take(3 * run_count) {
+        recipient.sync(TIMEOUT)?;
+        recipient.disconnect();
+    }
     sender.submit_batch(id, vec![Change::Send(Content::from_text("x".repeat(200))); BACKLOG_COUNT])?;
     sender.sync(TIMEOUT)?;
     let (expired_at, mut times) = (Instant::now() + LIFETIME, Measurement::default());
 
+    for recipient in &recipients {
+        let (events, started_at, mut times) = (recipient.subscribe(), Instant::now(), Measurement::default());
+        recipient.connect()?;
+        while !recipient.is_connected() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        while recipient.get_sync_progress().downloaded_count < BACKLOG_COUNT as u64 {
+            time_signal(&mut times, "signal behind a backlog", &sender, id, &events)?;
+        }
+        recipient.sync(TIMEOUT)?;
+        println!("catch-up in {:.2?}{}", started_at.elapsed(), times.format_latencies());
+        recipient.disconnect();
+    }
+    let recipient = &recipients[0];
     let events = recipient.subscribe();
-    recipient.connect()?;
-    while !recipient.is_connected() {
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    while recipient.get_sync_progress().downloaded_count < BACKLOG_COUNT as u64 {
-        time_signal(&mut times, "signal behind a backlog", &sender, id, &events)?;
-    }
     recipient.sync(TIMEOUT)?;
     (0..IDLE_SIGNAL_COUNT).try_for_each(|_| time_signal(&mut times, "signal", &sender, id, &events))?;
 

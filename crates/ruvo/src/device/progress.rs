@@ -68,6 +68,8 @@ pub fn print_notice(text: &str) {
 fn update_bar(bar: &ProgressBar, progress: SyncProgress, max_pending_count: u64) {
     let (template, message, position, length) = if progress.downloaded_count < progress.backlog_count {
         (BAR_TEMPLATE, "Downloading", progress.downloaded_count, progress.backlog_count)
+    } else if progress.copied_count < progress.history_count {
+        (BAR_TEMPLATE, "Copying the history", progress.copied_count, progress.history_count)
     } else if progress.pending_count > 0 {
         (BAR_TEMPLATE, "Uploading", max_pending_count - progress.pending_count, max_pending_count)
     } else {

@@ -141,6 +141,23 @@ fn sync_reports_its_progress_through_the_backlog() {
 }
 
 #[test]
+fn linked_device_reports_how_much_of_the_history_has_arrived() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    for _ in 0..2 {
+        let id = laptop.open_conversation(&SdkDevice::create_account(&cluster));
+        laptop.send_all(id, &generate_texts(&"x".repeat(10_000), 30));
+    }
+    let phone = laptop.link_device(&cluster);
+    phone.sync_once();
+    assert_eq!(phone.get_sync_progress().history_count, 0);
+    run_sync_rounds(&[&laptop, &phone]);
+    let progress = phone.get_sync_progress();
+    assert!(progress.applied_count >= 60, "{progress:?}");
+    assert_eq!([progress.copied_count, progress.history_count], [progress.applied_count; 2]);
+}
+
+#[test]
 fn linked_device_is_told_when_its_gap_closes() {
     let cluster = TestCluster::start();
     let laptop = SdkDevice::create_account(&cluster);

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use rand::{Rng, SeedableRng};
 use ruvo_client::{
-    Change, ConversationId, Direction, Error, Event, FailureReason, FileOptions, Identity, MAX_ATTACHMENT_BYTES,
-    Message, MessageState, Receipt, TimeoutCause,
+    Change, Client, ConversationId, Direction, Error, Event, FailureReason, FileOptions, Identity,
+    MAX_ATTACHMENT_BYTES, Message, MessageState, Receipt, TimeoutCause,
 };
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};
@@ -423,4 +424,29 @@ fn invalid_input_is_refused_and_leaves_nothing() {
         (vec!["text".into()], 0)
     );
     assert_eq!(pair.download_file(&pair.author, text).unwrap_err().code(), "no_attachment");
+}
+
+#[test]
+fn next_process_repeats_an_interrupted_copy_unless_the_file_or_the_store_was_replaced() {
+    let mut pair = Pair::new(TestCluster::start());
+    pair.author.disconnect();
+    let paths = ["photo.jpg", "changed.jpg"].map(|name| write_random_file(&pair.cluster, name, 24 * MIB));
+    for path in &paths {
+        let options = FileOptions { caption: "Look".to_owned(), ..FileOptions::default() };
+        let mut call = Box::pin(pair.author.send_file_async(pair.id, path, options));
+        assert!((&mut call).now_or_never().is_none());
+        // Like a kill, this runs no destructor.
+        std::mem::forget(call);
+    }
+    fs::write(&paths[1], "other").unwrap();
+    assert!(pair.author.copy(&pair.cluster).read_texts(pair.id).is_empty());
+    // The command line opens a device with this call.
+    let directory = pair.author.close();
+    drop(Client::complete_link(&directory, TIMEOUT).unwrap());
+    fs::remove_file(&paths[0]).unwrap();
+    pair.author = SdkDevice::open(directory);
+    run_sync_rounds(&[&pair.author, &pair.friend]);
+    assert_converged(&[&pair.author, &pair.friend], pair.id, &[format!("{FILE_TEXT}\nLook")]);
+    let message = pair.friend.get_conversation(pair.id).unwrap().last_message.unwrap();
+    pair.assert_download(&pair.friend, message.identity(), 24 * MIB);
 }

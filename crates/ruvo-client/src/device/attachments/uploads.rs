@@ -7,7 +7,7 @@ use ruvo_history::{Attachment, Change, ConversationId, Draft, HistoryError, Iden
 use ruvo_protocol::ObjectId;
 use tokio::sync::watch;
 
-use super::{AttachmentTask, compute_transferred_bytes};
+use super::{AttachmentTask, UploadSource, compute_transferred_bytes};
 use crate::device::failures;
 use crate::device::{Device, FailedOperation, FailureReason, Receipt, outbox};
 use crate::store::tables::attachments::UploadRow;
@@ -51,6 +51,7 @@ impl Device {
         message_id: OperationId,
         attachment: Attachment,
         relates_to: Option<Identity>,
+        source: Option<&UploadSource>,
         copied_chunk_count: watch::Receiver<usize>,
     ) -> Result<AttachmentFile> {
         self.context.require_active_device()?;
@@ -71,7 +72,10 @@ impl Device {
             stale_at_ms,
             outbox_position,
         };
-        self.commit_separately(Durability::Deferred, |device| device.context.store.attachments().save_upload(&row))?;
+        self.commit_separately(Durability::Deferred, |device| {
+            source.map(|source| device.save_upload_source(message_id, source)).transpose()?;
+            device.context.store.attachments().save_upload(&row)
+        })?;
         self.has_no_attachment_tasks = false;
         let id = self.load_upload(message_id)?.id;
         self.attachments.first_created_id.get_or_insert(id);
@@ -84,6 +88,7 @@ impl Device {
         self.run_transaction(|device| {
             let mut row = device.load_upload(message_id)?;
             (row.is_copied, row.attachment.object.chunk_hashes) = (true, chunk_hashes.to_vec());
+            device.take_upload_source(message_id)?;
             device.context.store.attachments().save_upload(&row)?;
             device.report_upload_change(&row);
             Ok(Receipt::from_upload(row.conversation_id, message_id))
@@ -93,7 +98,7 @@ impl Device {
     /// Discards the upload unless [`Self::complete_upload_copy`] has succeeded.
     pub fn end_upload_copy(&mut self, message_id: OperationId) -> Result<()> {
         self.attachments.copied_chunk_counts.remove(&message_id);
-        self.discard_uncopied_uploads()
+        self.discard_uncopied_uploads().map(drop)
     }
 
     pub fn list_uploads(&self, conversation_id: Option<ConversationId>) -> Result<Vec<Upload>> {
@@ -253,14 +258,22 @@ impl Device {
         })
     }
 
-    /// Discards the uploads whose copy has failed, or whose process has ended during the copy.
-    pub(in crate::device) fn discard_uncopied_uploads(&mut self) -> Result<()> {
+    /// Discards the uploads whose copy has failed, or whose process has ended during the copy. Returns those with a source.
+    pub(super) fn discard_uncopied_uploads(&mut self) -> Result<Vec<(UploadRow, UploadSource)>> {
         let mut rows = self.run_query(|device| device.context.store.attachments().list_uncopied_uploads())?;
         rows.retain(|row| !self.attachments.copied_chunk_counts.contains_key(&row.message_id));
         if rows.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        self.run_transaction(|device| rows.iter().try_for_each(|row| device.delete_upload(row)))
+        self.run_transaction(|device| {
+            let mut copies = Vec::new();
+            for row in rows {
+                let source = device.take_upload_source(row.message_id)?;
+                device.delete_upload(&row)?;
+                copies.extend(source.map(|source| (row, source)));
+            }
+            Ok(copies)
+        })
     }
 
     pub(super) fn end_upload_if_acknowledged(&mut self, row: &UploadRow) -> Result<()> {
@@ -281,6 +294,9 @@ impl Device {
 
     pub(super) fn delete_upload(&mut self, row: &UploadRow) -> Result<()> {
         self.has_unused_files = true;
+        if !row.is_copied {
+            self.take_upload_source(row.message_id)?;
+        }
         self.context.store.attachments().delete_upload(row.message_id)
     }
 

@@ -44,8 +44,6 @@ use crate::{GapCause, Result};
 /// With [`MAX_BATCH_BYTES`], the size of a decryption job: about 8 ms on one core.
 const MAX_BATCH_ENVELOPE_COUNT: usize = 128;
 const MAX_BATCH_BYTES: usize = 64 << 10;
-/// The batches that the history applies at once, which bounds how long a caller waits for a step.
-const MAX_GROUP_LENGTH: usize = 16;
 /// The batches between stages 1 and 3. They keep the decryption threads busy during a commit.
 const MAX_PIPELINE_DEPTH: usize = 96;
 /// The queued envelopes from which own operations take precedence over storing them.
@@ -227,18 +225,11 @@ impl Inbox {
         // Beyond that limit, the request for the list may be queued behind those for an unavailable shard.
         self.is_waiting_for_blocks =
             !(sync.is_ready() && self.has_group_heads) && session.request_count() < MAX_PENDING_REQUEST_COUNT;
-        let step_batch_count = if self.has_backlog() {
-            let outbox_bounds = context.store.outbox().find_bounds()?;
-            self.pacing.select_batch_count(outbox_bounds, now)
-        } else {
-            MAX_STEP_BATCH_COUNT
-        };
-        let group_length = step_batch_count.clamp(1, MAX_GROUP_LENGTH);
-        for _ in 0..step_batch_count / group_length {
+        if !(self.has_backlog() && self.pacing.must_postpone_backlog(context.store.outbox().find_bounds()?, now)) {
             // A batch that needs no job is stored in the step that starts it.
-            let has_stored = self.store_batches(context, sync, session, group_length, now)?;
+            let has_stored = self.store_batches(context, sync, session, MAX_STEP_BATCH_COUNT, now)?;
             // More than it stores, so that the pipeline fills.
-            for _ in 0..2 * group_length {
+            for _ in 0..2 * MAX_STEP_BATCH_COUNT {
                 if self.can_start_batch() {
                     self.start_batch(context, sync, now)?;
                 }
@@ -247,10 +238,7 @@ impl Inbox {
                 }
             }
             if !has_stored {
-                self.store_batches(context, sync, session, group_length, now)?;
-            }
-            if has_waiting_caller() {
-                break;
+                self.store_batches(context, sync, session, MAX_STEP_BATCH_COUNT, now)?;
             }
         }
 
@@ -445,6 +433,9 @@ impl Inbox {
         sequence: u64,
         message: Option<device_message::Kind>,
     ) -> Result<()> {
+        if peer.account_id == context.account_id() {
+            context.answer_counts.observe_message(peer, message.as_ref());
+        }
         match message {
             Some(device_message::Kind::SyncRequestFragment(fragment)) => {
                 sync.handle_request_fragment(context, peer, sequence, &fragment)

@@ -1,17 +1,17 @@
-//! Decides how much of a backlog a step stores, and when that is committed and acknowledged. Large steps and commits
-//! make a catch-up fast, but an own operation waits for both, so they are small while the user is sending.
+//! Decides how much of a backlog a step stores, and when that is committed and acknowledged. Large commits
+//! make a catch-up fast, but an own operation waits for them, so they are small while the user is sending.
 //! `journal/history-store.md` has the measurements.
 
 use ruvo_session::Session;
 use web_time::{Duration, Instant};
 
-/// The batches that one step stores.
-pub const MAX_STEP_BATCH_COUNT: usize = 32;
-const INTERACTIVE_STEP_BATCH_COUNT: usize = 8;
+/// The batches that one step stores. A signal waits for up to three steps, since it follows the envelopes that they have
+/// released. With 16, a catch-up on 12 cores is up to a tenth faster, and a signal can take 70 ms (`journal/feature-targets.md`).
+pub const MAX_STEP_BATCH_COUNT: usize = 8;
 /// The operations that one transaction stores.
 const MAX_COMMIT_OPERATION_COUNT: u64 = 32_768;
 const INTERACTIVE_COMMIT_OPERATION_COUNT: u64 = 2_048;
-/// How long after a change of the outbox the smaller limits apply.
+/// How long after a change of the outbox the smaller limit applies.
 const INTERACTIVE_PERIOD: Duration = Duration::from_secs(1);
 /// The stored envelopes after which a catch-up waits for the disk and acknowledges them.
 const MAX_UNACKNOWLEDGED_COUNT: u64 = 131_072;
@@ -28,19 +28,14 @@ pub struct Pacing {
 }
 
 impl Pacing {
-    /// Returns how many batches of a backlog this step may store. A step that uploads or completes an own operation
-    /// stores none, unless the last step did the same.
-    pub fn select_batch_count(&mut self, outbox_bounds: Option<(i64, i64)>, now: Instant) -> usize {
+    /// Whether this step stores nothing of a backlog: it uploads or completes an own operation, and the last step did not.
+    pub fn must_postpone_backlog(&mut self, outbox_bounds: Option<(i64, i64)>, now: Instant) -> bool {
         let has_outbox_changed = std::mem::replace(&mut self.outbox_bounds, outbox_bounds) != outbox_bounds;
         if has_outbox_changed {
             self.interactive_until = Some(now + INTERACTIVE_PERIOD);
         }
         self.was_postponed = has_outbox_changed && !self.was_postponed;
-        match (self.was_postponed, self.is_interactive(now)) {
-            (true, _) => 0,
-            (false, true) => INTERACTIVE_STEP_BATCH_COUNT,
-            (false, false) => MAX_STEP_BATCH_COUNT,
-        }
+        self.was_postponed
     }
 
     /// Whether a transaction that has stored `operation_count` operations must end with this step.

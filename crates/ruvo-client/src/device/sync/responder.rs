@@ -84,6 +84,7 @@ impl HistorySync {
         let versions: BTreeMap<&[u8], &ConversationVersion> =
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
         let mut named_group_ids = BTreeSet::new();
+        context.answer_counts.end_answer(peer);
         for id in context.list_shared_conversations(peer.account_id)? {
             if !request.has_no_gap {
                 repeat_lost_receipt(context, id, peer.account_id)?;
@@ -95,6 +96,11 @@ impl HistorySync {
             supply_membership_operations(context, uplink, peer, id, &version)?;
             if let Some(transfer) = compare_versions(context, peer, id, version)? {
                 named_group_ids.extend(transfer.asks_all_authors.then_some(id));
+                if peer.account_id == context.account_id() && !request.has_no_gap {
+                    let stored =
+                        context.history.run(&context.store, |it| it.get_version_vector(id, peer.account_id))?;
+                    context.answer_counts.plan_operations(peer, transfer.known.count_missing(&stored));
+                }
                 context.store.sync_transfers().insert_conversation(peer, &transfer)?;
             }
         }
@@ -148,6 +154,7 @@ impl HistorySync {
                     }
                     Transfer::Completion(complete) => {
                         uplink.send_olm_message(context, peer, device_message::Kind::SyncComplete(complete))?;
+                        context.answer_counts.end_answer(peer);
                         record_supplied_device(context, peer)?;
                     }
                 }
