@@ -280,7 +280,7 @@ test("the backup restores the history of an account that has lost its only devic
   await waitForText(laptop, "Turn on the backup");
 });
 
-test("a stranger's request shows typing, is accepted and muted, loses an expired message, and is deleted", async () => {
+test("a stranger's request shows typing, is accepted and muted, loses an expired message, and is blocked and deleted", async () => {
   const { client: stranger } = await createAccount(cluster.createDirectory(), cluster.config);
   cluster.addCleanup(() => stranger.close());
   await laptop.goto(`${url}?device=recovered`);
@@ -316,12 +316,21 @@ test("a stranger's request shows typing, is accepted and muted, loses an expired
   await stranger.sendText(id, "For an hour");
   await waitForHistory(laptop, ["Hello", "For an hour"]);
   await waitForText(laptop, /Disappears \d/);
+  await pressButton(laptop, "Contact");
+  await pressButton(laptop, "Block");
+  await waitForText(laptop, "Unblock");
+  await laptop.keyboard.press("Escape");
   await pressButton(laptop, "Options");
   await pressButton(laptop, "Delete conversation");
   await waitForText(laptop, "Select a conversation.");
+  await pressButton(laptop, "Add contact");
+  await waitForText(laptop, "Blocked accounts");
+  await checkScreen(laptop, "15-blocked");
+  await pressButton(laptop, "Unblock");
+  await laptop.getByText("Blocked accounts").waitFor({ state: "detached" });
 });
 
-test("a backlog shows its progress, and the user can erase the device", async () => {
+test("a backlog and a link show their progress, and the user can erase the device", async () => {
   await phone.goto("about:blank");
   await friend.sendBatch(conversationId, generateTexts(20_000));
   await friend.flush({ timeoutMs: 300_000 });
@@ -332,6 +341,13 @@ test("a backlog shows its progress, and the user can erase the device", async ()
   await waitForText(phone, "message 19999");
   await pressButton(phone, "Devices");
   await checkScreen(phone, "17-devices");
+  await laptop.goto(`${url}?device=tablet`);
+  await pressButton(laptop, "Link this device");
+  await phone.getByLabel("Link code").fill(await laptop.getByLabel("Link code", { exact: true }).innerText());
+  await phone.keyboard.press("Enter");
+  await waitForText(laptop, /Copying the history: [\d,]+ of 22,0\d\d/);
+  await checkScreen(laptop, "18-link-progress");
+  await waitForText(laptop, "message 19999");
   await pressButton(phone, "Erase this device");
   await waitForText(phone, "Already have an account?");
 });

@@ -134,5 +134,11 @@ export function AttachmentView(props: {
 
 export function formatSize(sizeBytes: number): string {
   const [unit, divisor] = sizeBytes < 1e3 ? ["byte", 1] : sizeBytes < 1e6 ? ["kilobyte", 1e3] : ["megabyte", 1e6];
-  return (sizeBytes / divisor).toLocaleString(undefined, { style: "unit", unit, maximumFractionDigits: 1 });
+  const unitDisplay = unit === "byte" ? "long" : "short";
+  return (sizeBytes / divisor).toLocaleString(undefined, {
+    style: "unit",
+    unit,
+    unitDisplay,
+    maximumFractionDigits: 1,
+  });
 }

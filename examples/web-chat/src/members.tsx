@@ -3,6 +3,7 @@
 import { useState } from "preact/hooks";
 import type { AccountId, ConversationId, Member } from "ruvo-web";
 
+import { BlockButton, BlockedAccounts } from "./blocks.js";
 import { type Model, type TitledConversation, useModel } from "./model.js";
 import { ActionButton, CopyableText, Dialog, Field, Form } from "./widgets.js";
 
@@ -41,6 +42,7 @@ export function ContactDialog({ onClose }: CreationProps) {
         <Field label="Their account ID" name="accountId" />
         <Field label="Name, which only you see" name="name" isOptional />
       </Form>
+      <BlockedAccounts />
     </Dialog>
   );
 }
@@ -115,6 +117,7 @@ function ContactDetails({ accountId }: { accountId: AccountId }) {
       ) : (
         <ActionButton action={() => client.computeSafetyNumber(accountId).then(setSafetyNumber)}>Show</ActionButton>
       )}
+      <BlockButton accountId={accountId} />
     </>
   );
 }

@@ -55,7 +55,7 @@ export function RequestBanner({ conversation }: { conversation: TitledConversati
       {directPeer && (
         <ActionButton
           action={() => client.setBlocked(directPeer, true).then(() => client.deleteConversation(id))}
-          question="Block this account, and delete its messages?"
+          question="Block this account, and delete its messages? You can unblock it under “Add contact”."
         >
           Block and delete
         </ActionButton>

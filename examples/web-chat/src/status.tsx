@@ -44,7 +44,11 @@ export function Status({ openDevices }: { openDevices: () => void }) {
   }, []);
 
   const { backlogCount = 0, downloadedCount = 0, appliedCount = 0, pendingCount = 0 } = progress ?? {};
-  const isDownloading = isConnected && downloadedCount < backlogCount;
+  const { historyCount = 0, copiedCount = 0 } = progress ?? {};
+  // Nothing arrives for a block, whose gap only its conversations show.
+  const hasGaps = gaps?.some(({ cause }) => cause !== "block") ?? false;
+  const isCopying = hasGaps && copiedCount < historyCount;
+  const isDownloading = isConnected && !isCopying && downloadedCount < backlogCount;
   return (
     <aside aria-label="Status">
       {stop && (
@@ -71,7 +75,14 @@ export function Status({ openDevices }: { openDevices: () => void }) {
           <progress value={downloadedCount} max={backlogCount} />
         </label>
       )}
-      {!stop && !isDownloading && gaps && gaps.length > 0 && (
+      {!stop && isCopying && (
+        <label class="banner">
+          Copying the history: {copiedCount.toLocaleString()} of {historyCount.toLocaleString()}. Keep the chat open on
+          your other device.
+          <progress value={copiedCount} max={historyCount} />
+        </label>
+      )}
+      {!stop && !isDownloading && !isCopying && hasGaps && (
         <label class="banner">
           Some history may be missing. It arrives when a device that has it is online. Changes received:{" "}
           {appliedCount.toLocaleString()}.{isConnected && <progress />}
