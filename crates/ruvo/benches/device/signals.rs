@@ -55,7 +55,7 @@ pub fn measure_signals(cluster: &LocalCluster, run_count: usize) -> Result<()> {
 
     ensure!(recipient.get_conversation(id)?.unread_count == BACKLOG_COUNT as u64, "a message has expired early");
     recipient.disconnect();
-    time_erasure(&mut times, "delete_conversation", &recipient, || recipient.delete_conversation(id))?;
+    time_erasure(&mut times, "delete_conversation", recipient, || recipient.delete_conversation(id))?;
     ensure!(recipient.get_conversation(id)?.last_message.is_none(), "a message is not erased");
     sender.disconnect();
     std::thread::sleep(expired_at.saturating_duration_since(Instant::now()));
