@@ -61,8 +61,9 @@ class TabHost implements Host {
     this.#requests = new BroadcastChannel(names.requestChannel);
     this.#channels = [announcements, responses, this.#requests];
     responses.onmessage = ({ data }: MessageEvent<Response | WorkerFailure>) => {
-      if ("code" in data) this.#failAllCalls(buildErrorResponse(data.code, data.message));
-      else this.#handleResponse(data);
+      if (!("code" in data)) this.#handleResponse(data);
+      // The leader of an evicted store ends. A client that has not opened that store repeats its call at the next one.
+      else if (this.#reopeningRequest) this.#failAllCalls(buildErrorResponse(data.code, data.message));
     };
     this.#worker.onmessage = ({ data }: MessageEvent<WorkerFailure>) => {
       this.#failAllCalls(buildErrorResponse(data.code, data.message));

@@ -27,6 +27,7 @@ const QUERY_REQUEST = /^\["(get|list|is|readMessages|readPage|readStream|writeSt
 const leaderId = crypto.randomUUID();
 const clients = new Map<string, { host: Host; responses: BroadcastChannel }>();
 let isStopped = false;
+let isEvicted = false;
 /** Rejects once the browser has deleted the store. */
 let findMarker: () => Promise<unknown>;
 
@@ -56,7 +57,7 @@ addEventListener("unhandledrejection", (event) => {
 async function serveClients(names: Names): Promise<never> {
   const announcements = new BroadcastChannel(names.announcementChannel);
   const announce = () => {
-    announcements.postMessage({ leaderId } satisfies Announcement);
+    if (!isEvicted) announcements.postMessage({ leaderId } satisfies Announcement);
   };
   // Clients learn of the new leader before it is ready, so that they send no further call to the previous one.
   let queuedRequests: Request[] | undefined = [];
@@ -109,10 +110,11 @@ async function hasStore(names: Names): Promise<boolean> {
     const message = `the browser has deleted this device, with its history and its outbox: ${String(error)}`;
     for (const { responses } of clients.values())
       responses.postMessage({ code: "store_evicted", message } satisfies WorkerFailure);
-    // Chromium deletes the locks with the store, so that a later tab's worker may already be a leader too.
-    const requests = new BroadcastChannel(names.requestChannel);
+    // Chromium deletes the locks with the store, so that a later tab's worker may already be a leader too. Its
+    // announcement must be the last, also if this worker ends before the delay because its clients have stopped.
+    isEvicted = true;
+    new BroadcastChannel(names.requestChannel).postMessage({ type: "findLeader" } satisfies Request);
     setTimeout(() => {
-      requests.postMessage({ type: "findLeader" } satisfies Request);
       reportFailure("store_evicted", message);
     }, EVICTION_DELAY_MS);
     return false;
