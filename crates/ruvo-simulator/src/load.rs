@@ -83,7 +83,6 @@ pub(crate) struct LoadSecond {
     pub election_count: u64,
     pub login_count: u64,
     pub wal_append_count: u64,
-    pub delayed_write_count: u64,
     pub mean_utilization: f64,
     pub max_utilization: f64,
 }
@@ -222,19 +221,6 @@ mod tests {
         // A node would sync three times for each commit: for its own entries, and for those of two other leaders.
         let slot_count = 6.0 / ruvo_node::NodeOptions::default().max_commit_interval.as_secs_f64();
         assert!((0.8..2.0).contains(&(second.wal_append_count as f64 / slot_count)), "{second:?}");
-    }
-
-    #[test]
-    fn busy_devices_get_every_delayed_envelope_in_time() {
-        let scenario = LoadScenario {
-            accounts_per_node: 40,
-            rate_per_node: 3_200.0,
-            operation_weight: 0.1,
-            duration_s: 1,
-            ..build_small_scenario()
-        };
-        let second = scenario.run(0).unwrap().seconds.remove(0);
-        assert!(second.delayed_write_count > 500 && second.delivery_p99_ms < 50.0, "{second:?}");
     }
 
     #[test]

@@ -31,9 +31,6 @@ pub struct Counters {
     /// Sends that had to wait for admission.
     #[serde(default)]
     pub queued_send_count: u64,
-    /// Writes to busy devices that waited for further envelopes.
-    #[serde(default)]
-    pub delayed_write_count: u64,
     /// Retryable refusals of sends.
     pub refused_send_count: u64,
     /// Timeouts after which a device was asked for its unaccepted sends again.

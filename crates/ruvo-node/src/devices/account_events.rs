@@ -18,12 +18,11 @@ impl DevicesView<'_> {
     /// Makes the account's connections deliver their new envelopes.
     pub fn schedule_deliveries(&mut self, shard_id: ShardId, account_id: AccountId, is_bulk: bool) {
         self.prioritize_takeovers(account_id);
-        let delay = self.shards.commit_interval_mut().get_unused_interval();
         for &(_, connection_id) in self.state.registry.list_index_entries(shard_id, account_id).flatten() {
             if is_bulk {
                 self.state.connections.schedule_bulk_write(connection_id);
             } else {
-                self.state.connections.schedule_delivery(connection_id, delay, self.context.now);
+                self.state.connections.schedule_write(connection_id);
             }
         }
     }

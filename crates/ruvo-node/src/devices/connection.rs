@@ -1,18 +1,17 @@
 //! Device connections: their state, the dispatch of their messages, and how they end.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Error, ErrorCode, Pong, Signal, server_message};
-use ruvo_protocol::{DeviceAddress, HashRange, NodeId, Now, ShardId, copy_message};
+use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
 use ruvo_storage::{SparseBox, StorageError};
 
-use super::coalescing::{DelayedWrites, EnvelopeTiming};
 use super::connection_table::{ConnectionTable, ListEntry};
 use super::decoded_frame::{DecodedFrame, DecodedMessage, PreparedSend};
 use super::delivery::Delivery;
@@ -42,7 +41,6 @@ pub struct Connections {
     scheduled_ids: Vec<ConnectionId>,
     /// The recipients of operations to large groups. Writing to all in one round would delay every other conversation.
     bulk_ids: VecDeque<ConnectionId>,
-    pub delayed_writes: DelayedWrites,
 }
 
 /// A node has a million of them, and the allocator's size class after 384 bytes is 448.
@@ -52,7 +50,6 @@ pub struct Connection {
     messages: SparseBox<Vec<server_message::Kind>>,
     is_scheduled: bool,
     is_bulk_scheduled: bool,
-    envelope_timing: EnvelopeTiming,
     /// The socket's buffer is full, so nothing is delivered.
     pub is_blocked: bool,
     unread_signal_bytes: u32,
@@ -215,29 +212,6 @@ impl Connections {
         Some(connection)
     }
 
-    /// Like [`Self::schedule_write`] for a new envelope, which waits for at most `delay` if the device is busy.
-    pub fn schedule_delivery(&mut self, connection_id: ConnectionId, delay: Duration, now: Now) {
-        if let Some(connection) = self.by_id.get_mut(&connection_id)
-            && !connection.is_scheduled
-            && !self.delayed_writes.delay_envelope(connection_id, &mut connection.envelope_timing, delay, now)
-        {
-            connection.is_scheduled = true;
-            self.scheduled_ids.push(connection_id);
-        }
-    }
-
-    /// Schedules the delayed writes that are due, and returns their number.
-    fn promote_delayed_writes(&mut self, now: Instant) -> u64 {
-        let mut write_count = 0;
-        while let Some(connection_id) = self.delayed_writes.pop_due_connection(now) {
-            if let Some(connection) = self.schedule_write(connection_id) {
-                connection.envelope_timing.is_delayed = false;
-                write_count += 1;
-            }
-        }
-        write_count
-    }
-
     /// Like [`Self::schedule_write`], but the write may wait for several rounds.
     pub fn schedule_bulk_write(&mut self, connection_id: ConnectionId) {
         if let Some(connection) = self.by_id.get_mut(&connection_id)
@@ -303,7 +277,6 @@ impl DevicesView<'_> {
             messages: SparseBox::default(),
             is_scheduled: false,
             is_bulk_scheduled: false,
-            envelope_timing: EnvelopeTiming::default(),
             is_blocked: false,
             unread_signal_bytes: 0,
             pending_request_count: 0,
@@ -353,8 +326,6 @@ impl DevicesView<'_> {
 
     /// Writes one frame to each scheduled connection.
     pub fn write_scheduled_connections(&mut self) -> Result<(), StorageError> {
-        self.context.counters.delayed_write_count +=
-            self.state.connections.promote_delayed_writes(self.context.now.instant);
         self.state.connections.promote_bulk_writes();
         for connection_ids in std::mem::take(&mut self.state.connections.scheduled_ids).chunks(PREFETCH_COUNT) {
             self.prefetch_mailboxes(connection_ids);

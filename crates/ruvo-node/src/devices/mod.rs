@@ -6,7 +6,6 @@ mod admission;
 mod backlog_pacer;
 mod capacity;
 mod catch_up;
-mod coalescing;
 mod connection;
 mod connection_table;
 mod decoded_frame;
@@ -187,11 +186,6 @@ impl Devices {
     /// Returns when a round must start the next page of a catch-up.
     pub fn find_page_deadline(&self, now: Instant) -> Option<Instant> {
         self.catch_up.find_page_deadline(now)
-    }
-
-    /// Returns when a round must write the envelopes that wait for further ones.
-    pub fn find_write_deadline(&self) -> Option<Instant> {
-        self.connections.delayed_writes.find_deadline()
     }
 }
 

@@ -202,17 +202,10 @@ impl Node {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
         let page_deadline = self.devices.find_page_deadline(self.context.now.instant);
         let check_deadline = self.shards.find_read_check_deadline(self.context.now.instant);
-        let write_deadline = self.devices.find_write_deadline();
-        [
-            page_deadline,
-            check_deadline,
-            write_deadline,
-            self.shards.find_submission_deadline(),
-            self.context.output.batch_deadline,
-        ]
-        .into_iter()
-        .flatten()
-        .fold(deadline, Instant::min)
+        [page_deadline, check_deadline, self.shards.find_submission_deadline(), self.context.output.batch_deadline]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Instant::min)
     }
 
     /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round.

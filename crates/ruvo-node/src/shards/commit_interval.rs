@@ -28,8 +28,6 @@ const ANSWER_WAIT_FRACTION: f64 = 0.125;
 pub struct CommitInterval {
     max_interval: Duration,
     interval: Duration,
-    /// By how much a high rate has shortened `interval`.
-    unused_interval: Duration,
     last_commit_at: Instant,
     window_start: Instant,
     /// One of 64 bits for each account that was active in this window.
@@ -50,7 +48,6 @@ impl CommitInterval {
         Self {
             max_interval,
             interval: Duration::ZERO,
-            unused_interval: Duration::ZERO,
             last_commit_at: now,
             window_start: now,
             sender_bits: 0,
@@ -112,14 +109,8 @@ impl CommitInterval {
             if self.interval >= self.max_interval.mul_f64(MIN_SLOT_FRACTION) {
                 self.interval = self.max_interval;
             }
-            self.unused_interval = limit.saturating_sub(self.interval);
             (self.window_start, self.sender_bits, self.send_count) = (now, 0, 0);
         }
-    }
-
-    /// Returns the delay that the senders would tolerate, and that commits do not need because the rate is high.
-    pub fn get_unused_interval(&self) -> Duration {
-        self.unused_interval
     }
 
     /// Whether the round that has started at `now` has committed, or may do so.
@@ -184,15 +175,6 @@ mod tests {
         assert!(interval.is_commit_time(start));
         interval.record_commit(start);
         assert!(interval.is_commit_time(start) && !interval.is_commit_time(start + MAX_INTERVAL / 2));
-    }
-
-    #[test]
-    fn only_a_high_rate_from_many_senders_leaves_time_unused() {
-        let mut interval = CommitInterval::new(MAX_INTERVAL, Instant::now());
-        for (sender_count, sends_per_second, expected_ms) in [(1_000, 8_000, 9), (1_000, 50, 0), (8, 8_000, 0)] {
-            apply_load(&mut interval, sender_count, sends_per_second);
-            assert_eq!(interval.get_unused_interval(), Duration::from_millis(expected_ms));
-        }
     }
 
     #[test]

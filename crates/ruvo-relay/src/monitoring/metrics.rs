@@ -134,7 +134,6 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("evicted_connections", "Standby and silent connections closed at the limit", node.evicted_connection_count),
         ("shed_connections", "Redirected because the node was slow or withdrawn", node.shed_connection_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
-        ("delayed_writes", "Writes to busy devices that waited for further envelopes", node.delayed_write_count),
         ("queued_sends", "Sends that had to wait for admission", node.queued_send_count),
         ("refused_sends", "Retryable refusals of sends, except for a rate limit", node.refused_send_count),
         ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),

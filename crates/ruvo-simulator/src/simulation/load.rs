@@ -135,14 +135,11 @@ impl Simulation {
             counters.filter(|(name, _)| name.starts_with("deferred_sends.")).map(|(_, count)| count).sum::<u64>()
         };
         let ([election_count, login_count, _], refused_count) = (self.count_moves(), count_refusals(self));
-        let sum_counters = |this: &Self| {
-            let statuses =
-                this.cluster.hosts.iter().flat_map(|host| &host.process).map(|process| process.node.status());
-            statuses.fold((0, 0), |(append_count, write_count), status| {
-                (append_count + status.replication.wal_append_count, write_count + status.counters.delayed_write_count)
-            })
+        let count_wal_appends = |this: &Self| {
+            let processes = this.cluster.hosts.iter().flat_map(|host| &host.process);
+            processes.map(|process| process.node.status().replication.wal_append_count).sum::<u64>()
         };
-        let ((wal_append_count, delayed_write_count), end) = (sum_counters(self), self.scheduler.now + SECOND);
+        let (wal_append_count, end) = (count_wal_appends(self), self.scheduler.now + SECOND);
         for (start, index, duration) in self.draw_pauses(machines, end) {
             self.run_until(start)?;
             let cpu = self.cluster.hosts[index].cpu.as_mut().expect("a load scenario models each CPU");
@@ -151,13 +148,12 @@ impl Simulation {
         self.run_until(end)?;
         let cpus = self.cluster.hosts.iter_mut().flat_map(|host| &mut host.cpu);
         let utilizations: Vec<_> = cpus.map(|cpu| std::mem::take(&mut cpu.busy_time).as_secs_f64()).collect();
-        let (counts, sums) = (self.count_moves(), sum_counters(self));
+        let counts = self.count_moves();
         Ok(LoadSecond {
             refused_count: count_refusals(self) - refused_count,
             election_count: counts[0] - election_count,
             login_count: counts[1] - login_count,
-            wal_append_count: sums.0.saturating_sub(wal_append_count),
-            delayed_write_count: sums.1.saturating_sub(delayed_write_count),
+            wal_append_count: count_wal_appends(self).saturating_sub(wal_append_count),
             mean_utilization: utilizations.iter().sum::<f64>() / utilizations.len() as f64,
             max_utilization: utilizations.into_iter().fold(0.0, f64::max),
             ..LoadSecond::default()
