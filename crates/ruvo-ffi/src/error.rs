@@ -135,7 +135,7 @@ define_errors! {
     ObjectStoreFull = "object_store_full",
     /// The object store is unreachable, or answers with errors.
     ObjectStoreUnavailable = "object_store_unavailable",
-    /// This device is a restored copy, and the original may have sent the group's file already.
+    /// This device is a restored copy, and the original may have sent or cancelled the group's operation already.
     RestoredUpload = "restored_upload",
     /// The account has no backup. Call `enable_backup`.
     BackupDisabled = "backup_disabled",
