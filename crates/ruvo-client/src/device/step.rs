@@ -130,7 +130,9 @@ impl Device {
 
     /// Whether a step is due when the session's `accepted_sequence` increases, which causes no event.
     pub fn is_waiting_for_acceptance(&self, session: &Session) -> bool {
-        self.outbox.is_waiting_for_acceptance() || !self.uplink_state.has_sync_capacity(session)
+        self.outbox.is_waiting_for_acceptance()
+            || self.sync.is_waiting_for_acceptance(session.accepted_sequence())
+            || !self.uplink_state.has_sync_capacity(session)
     }
 
     /// Whether a group's operation needs the relay's `finalize-upgrade`.

@@ -54,7 +54,7 @@ mod send_counts;
 mod tests;
 mod unconfirmed;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) use cutoffs::list_cutoff_parts;
 pub(super) use distant_members::{list_close_accounts, list_distant_members};
@@ -97,6 +97,8 @@ pub struct HistorySync {
     pub(super) defers_own_answers: bool,
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
+    /// For each requester, the last send of an own operation whose acceptance its answer waits for, or 0.
+    awaited_sends: BTreeMap<DeviceAddress, u64>,
     delivered_dots: delivered::DeliveredDots,
     distant_requests: distant_members::DistantRequests,
     repeated_answers: group_answers::RepeatedAnswers,
@@ -172,6 +174,10 @@ impl HistorySync {
             && !self.must_review
             && self.minor_changes.is_empty()
             && !self.send_counts.is_awaited()
+    }
+
+    pub(super) fn is_waiting_for_acceptance(&self, accepted_sequence: u64) -> bool {
+        self.awaited_sends.values().any(|&sequence| sequence > accepted_sequence)
     }
 
     /// Prepares a new session to continue the stored transfers.

@@ -1,5 +1,6 @@
 //! Takes other devices' requests, and sends them the operations that they lack, one page at a time.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -60,6 +61,7 @@ impl HistorySync {
         context.store.sync_transfers().insert_request(peer, request)?;
         let requested_at_ms = estimate_request_time_ms(context, request.request_id);
         self.delivered_dots.add_request(peer, self.last_request_sequence, requested_at_ms);
+        self.awaited_sends.remove(&peer);
         self.has_transfers = true;
         refresh_requested_logs(context, peer, request)?;
         // The answer must not claim to have everything from a correspondent that this device had not known.
@@ -135,7 +137,9 @@ impl HistorySync {
                 Reachability::Ready => {}
             }
             while let Some((id, transfer)) = context.store.sync_transfers().find_first(peer)? {
-                if !uplink.has_capacity_for(peer.account_id) {
+                if !uplink.has_capacity_for(peer.account_id)
+                    || (matches!(transfer, Transfer::Request(_)) && self.wait_for_acceptance(context, uplink, peer)?)
+                {
                     continue 'peers;
                 }
                 if !send_queued_cutoffs(context, uplink, peer)? || !uplink.has_sync_capacity() {
@@ -161,8 +165,22 @@ impl HistorySync {
                 context.store.sync_transfers().advance(id, next_cursor)?;
             }
             self.delivered_dots.remove_request(peer);
+            self.awaited_sends.remove(&peer);
         }
         Ok(())
+    }
+
+    /// Returns true until the relay has reported the acceptance of the operations that were sent before the request of `peer`.
+    /// Pages omit the unaccepted ones, and the requester may have lost one whose send is only incomplete.
+    fn wait_for_acceptance(&mut self, context: &Context, uplink: &Uplink<'_>, peer: DeviceAddress) -> Result<bool> {
+        let accepted_sequence = uplink.accepted_sequence();
+        let last_sequence = match self.awaited_sends.entry(peer) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => {
+                *entry.insert(context.store.outbox().find_last_send_after(accepted_sequence)?.unwrap_or(0))
+            }
+        };
+        Ok(last_sequence > accepted_sequence)
     }
 
     /// Returns where the next page starts, or `None` after the last.

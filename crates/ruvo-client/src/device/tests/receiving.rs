@@ -149,3 +149,29 @@ fn direct_conversation_without_a_creation_is_recorded_before_it_is_acknowledged(
         device.answer_requests();
     }
 }
+
+#[test]
+fn answer_waits_for_the_acceptance_of_the_operations_that_precede_its_request() {
+    let mut device = ScriptedDevice::new();
+    let peer = TestSender::new(&mut device, true);
+    let (address, prekey) = (peer.history.local_device.address, peer.keys.sign_fallback_key());
+    let context = &mut device.device.context;
+    let session = crate::crypto::olm::start_session(&context.identity, &peer.keys.public_keys(), &prekey);
+    assert!(context.open_channel(address).add_session(&context.identity, session).unwrap());
+    device.send_text("incomplete");
+    let earlier_send = device.log_in().pop().unwrap();
+    device.deliver_envelopes(Vec::new());
+
+    let data = crate::wire::SyncRequest { request_id: 1, is_reply: true, ..Default::default() }.encode_to_vec().into();
+    let fragment = crate::wire::SyncRequestFragment { offset: 0, data, is_last: true };
+    device.handle_device_message(address, 0, Some(device_message::Kind::SyncRequestFragment(fragment)));
+    let has_request =
+        |device: &ScriptedDevice| device.device.context.store.sync_transfers().find_first(address).unwrap().is_some();
+    device.run_step();
+    device.send_text("later");
+    device.run_step();
+    assert!(has_request(&device) && device.device.is_waiting_for_acceptance(&device.session));
+
+    device.acknowledge(&earlier_send, Vec::new());
+    assert!(!has_request(&device));
+}

@@ -107,6 +107,11 @@ impl OutboxTable<'_> {
         self.0.query_all(sql, (send_sequence, id.0), |row| row.get(0).map(OperationHandle))
     }
 
+    /// Returns the last send with an operation that follows `send_sequence`.
+    pub fn find_last_send_after(&self, send_sequence: u64) -> Result<Option<u64>> {
+        self.0.query_value("SELECT max(send_sequence) FROM outbox WHERE send_sequence > ?", [send_sequence])
+    }
+
     pub fn count_entries(&self) -> Result<u64> {
         self.0.query_value("SELECT count(*) FROM outbox", ())
     }
