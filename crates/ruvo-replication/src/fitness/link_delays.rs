@@ -52,6 +52,12 @@ impl LinkDelays {
         link.message_count += 1;
     }
 
+    /// Forgets the transit times from `node`, which has a new connection. If it has restarted, its uptime has another origin,
+    /// although the first message may have a higher one than the last message of a short-lived process.
+    pub fn reset_link(&mut self, node: NodeId) {
+        self.links.remove(&node);
+    }
+
     /// Returns the delay that all inbound links have, or that most peers report in `outbound_delays` if that is greater.
     pub(super) fn take_sample(&mut self, outbound_delays: impl Iterator<Item = Duration>, now: Instant) -> Duration {
         let is_new_period = self.period_start.is_none_or(|start| now >= start + BASELINE_PERIOD);

@@ -338,3 +338,18 @@ fn disk_sheds_load_from_20_ms_on_a_node_with_devices() {
         assert_eq!(node.reason(), is_shed.then_some(WithdrawalReason::SlowDisk), "{latency_ms} ms");
     }
 }
+
+#[test]
+fn restart_that_the_uptime_conceals_is_no_delay_after_the_new_connection() {
+    for (is_reset, expected_reason) in [(false, Some(WithdrawalReason::SlowNetwork)), (true, None)] {
+        let mut cluster = Cluster::new();
+        cluster.run_ticks(10, [1.0; 3]);
+        cluster.now += Duration::from_millis(1_100);
+        cluster.uptimes_ms[1..].iter_mut().for_each(|uptime_ms| *uptime_ms += 1_100);
+        if is_reset {
+            cluster.nodes[1..].iter_mut().for_each(|node| node.link_delays.reset_link(NodeId(0)));
+        }
+        cluster.run_ticks(30, [1.0; 3]);
+        assert_eq!(cluster.nodes[0].reason(), expected_reason);
+    }
+}

@@ -214,6 +214,7 @@ impl Replication {
     /// Repeats at once what `node` may have missed, instead of at the next timeout.
     pub fn handle_peer_connected(&mut self, node: NodeId, _now: Now) {
         self.context.peers.record_connection(node);
+        self.context.fitness.link_delays.reset_link(node);
         self.update_shared_replicas(node, |replica, context| replica.handle_peer_connected(node, context));
     }
 
