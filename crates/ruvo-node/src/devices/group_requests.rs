@@ -17,6 +17,8 @@ use super::rate_limits::Usage;
 
 /// What a change counts toward the rate limit of requests, since each replica decodes the group's state.
 const CHANGE_REQUEST_COUNT: u32 = 10;
+/// The same for a creation, which has no state to decode. [`ENTRY_BYTE_WEIGHT`] limits what creations store.
+const CREATION_REQUEST_COUNT: u32 = 2;
 /// The same for each entry of its key proof, whose signature each replica verifies.
 const PROOF_ENTRY_REQUEST_COUNT: u32 = 2;
 /// The same for a refusal other than a conflict, for which each replica may have loaded the heads of all members.
@@ -96,12 +98,13 @@ pub fn compute_change_usage(kind: Option<&request::Kind>) -> Option<Usage> {
     };
     let size = entry.map_or(0, |entry| entry.change.len());
     let change = entry.and_then(|entry| entry.decode_change().ok()).unwrap_or_default();
-    let repeated_proof_length = match change.action {
-        Some(Action::RepeatRemoval(_)) => 2 * MAX_KEY_PROOF_LENGTH,
-        _ => 0,
+    let (base_count, repeated_proof_length) = match change.action {
+        Some(Action::Create(_)) => (CREATION_REQUEST_COUNT, 0),
+        Some(Action::RepeatRemoval(_)) => (CHANGE_REQUEST_COUNT, 2 * MAX_KEY_PROOF_LENGTH),
+        _ => (CHANGE_REQUEST_COUNT, 0),
     };
     let proof_length = (change.key_proof.len() + repeated_proof_length) as u32;
-    let request_count = CHANGE_REQUEST_COUNT + PROOF_ENTRY_REQUEST_COUNT * proof_length;
+    let request_count = base_count + PROOF_ENTRY_REQUEST_COUNT * proof_length;
     Some(Usage::build_request(ENTRY_BYTE_WEIGHT * size, request_count).add_recipient())
 }
 
@@ -143,4 +146,23 @@ fn list_account_checks(uploader_id: Option<AccountId>, append: &AppendGroupLog) 
         checks.push(CheckAccount { account_id: removal.account_id, accepts_deleted: true, ..CheckAccount::default() });
     }
     Ok(checks)
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use ruvo_protocol::wire::{GroupChange, GroupEntry};
+
+    use super::*;
+
+    #[test]
+    fn creation_counts_fewer_requests_than_a_change_and_as_many_bytes() {
+        for (action, expected_count) in [(Action::Create(<_>::default()), 4), (Action::Import(<_>::default()), 12)] {
+            let change = GroupChange { action: Some(action), key_proof: vec![<_>::default()], ..<_>::default() };
+            let entry = GroupEntry { change: change.encode_to_vec().into(), ..<_>::default() };
+            let kind = request::Kind::AppendGroupLog(AppendGroupLog { entry: Some(entry), ..<_>::default() });
+            let expected_usage = Usage::build_request(64 * change.encoded_len(), expected_count).add_recipient();
+            assert_eq!(compute_change_usage(Some(&kind)), Some(expected_usage));
+        }
+    }
 }

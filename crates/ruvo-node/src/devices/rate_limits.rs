@@ -39,7 +39,7 @@ impl Bucket {
 }
 
 /// What a send or a request takes from each bucket, in the order of [`RateLimits::list_buckets`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Usage([u32; 3]);
 
 impl Usage {
