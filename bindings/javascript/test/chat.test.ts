@@ -218,6 +218,7 @@ test("a revoked phone is erased, and recovers the account with a gap until the l
   await pressButton(laptop, "Devices");
   await pressButton(laptop, "Revoke device 2");
   await waitForText(phone, "This device was revoked.");
+  await waitForText(phone, "This device can no longer send messages.");
   await checkScreen(phone, "13-revoked");
   await laptop.getByText("Revoked", { exact: true }).waitFor();
   await Promise.all([laptop.goto("about:blank"), friend.disconnect()]);

@@ -31,7 +31,12 @@ export function ConversationView(props: {
 }) {
   const { conversation } = props;
   const { id, title, isGroup, hasGap, unreadCount } = conversation;
-  const { client } = useModel();
+  const model = useModel();
+  const { client } = model;
+  const hasEnded = useQuery(
+    () => Promise.resolve(model.hasEnded),
+    ({ type }) => type === "stopped",
+  );
   const [limit, setLimit] = useState(PAGE_LENGTH);
   const page = useQuery((client) => client.readMessages(id, "backward", { limit }), concernsConversation(id), [limit]);
   const members = useQuery((client) => client.listMembers(id), concernsConversation(id));
@@ -97,7 +102,9 @@ export function ConversationView(props: {
         </ol>
       </div>
       <TypingIndicator conversationId={id} />
-      {isFormerMember ? (
+      {hasEnded ? (
+        <p class="hint">This device can no longer send messages.</p>
+      ) : isFormerMember ? (
         <p class="hint">You are no longer a member of this group.</p>
       ) : (
         <Composer
@@ -208,6 +215,8 @@ function Composer({
   const input = useRef<HTMLTextAreaElement>(null);
   const fileInput = useRef<HTMLInputElement>(null);
   const [error, setError] = useState<string>();
+  // A file has no message until the SDK has its copy.
+  const [copyCount, setCopyCount] = useState(0);
   useLayoutEffect(() => {
     if (input.current)
       input.current.value =
@@ -241,6 +250,7 @@ function Composer({
     element.value = "";
     drafts.delete(conversationId);
     setError(undefined);
+    setCopyCount((count) => count + 1);
     for (const file of files) {
       try {
         await sendFile(client, conversationId, file, caption);
@@ -249,6 +259,7 @@ function Composer({
         setError(describeError(error));
       }
     }
+    setCopyCount((count) => count - 1);
     element.value = [caption, element.value].filter(Boolean).join("\n");
   };
   const handleKey = (event: KeyboardEvent) => {
@@ -264,6 +275,7 @@ function Composer({
           {error}
         </p>
       )}
+      {copyCount > 0 && <p role="status">Encrypting the file. Keep this page open.</p>}
       <textarea
         ref={input}
         dir="auto"

@@ -10,6 +10,8 @@ import { getErrorCode } from "./device.js";
 const RELOAD_INTERVAL_MS = 100;
 /** The files that can be opened again offline. */
 const ATTACHMENT_CACHE_BYTES = 256 << 20;
+/** The codes after which the device can never connect again. */
+const FINAL_CODES = ["device_revoked", "account_deleted", "store_evicted", "no_device"];
 export const BACKUP_INTERVAL_MS = 5 * 60_000;
 
 export class Model {
@@ -28,6 +30,10 @@ export class Model {
     addEventListener("offline", () => void client.probeConnection());
     // It fails while the backup is off. The next call continues after any other error, which "Back up now" shows.
     setInterval(() => void client.backUp({ timeoutMs: BACKUP_INTERVAL_MS }).catch(() => undefined), BACKUP_INTERVAL_MS);
+  }
+
+  get hasEnded(): boolean {
+    return FINAL_CODES.includes(this.stop?.code ?? "");
   }
 
   async #followEvents(): Promise<void> {

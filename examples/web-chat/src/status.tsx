@@ -8,8 +8,6 @@ import { useModel, useQuery } from "./model.js";
 import { ActionButton, describeError } from "./widgets.js";
 
 const PROGRESS_INTERVAL_MS = 250;
-/** The codes after which the device can never connect again. */
-const FINAL_CODES = ["device_revoked", "account_deleted", "store_evicted", "no_device"];
 
 export function Status({ openDevices }: { openDevices: () => void }) {
   const model = useModel();
@@ -54,7 +52,7 @@ export function Status({ openDevices }: { openDevices: () => void }) {
       {stop && (
         <div class="banner failure" role="alert">
           {describeError(stop.reason)}
-          {FINAL_CODES.includes(stop.code) ? (
+          {model.hasEnded ? (
             <ActionButton action={() => eraseDevice(client)} question="Erase this device's history from this browser?">
               Erase and start again
             </ActionButton>

@@ -15,7 +15,8 @@ use super::{HttpRequest, HttpResponse};
             const { signal } = this.#controller;
             try {
                 const options = { cache: "no-store", credentials: "omit", redirect: "error", referrerPolicy: "no-referrer" };
-                const response = await fetch(url, { method, body, signal, ...options });
+                // Chromium uploads a Blob faster than an array: five times, with its developer tools attached.
+                const response = await fetch(url, { method, body: body && new Blob([body]), signal, ...options });
                 const [reader, bytes] = [response.body?.getReader(), new Uint8Array(maxLength)];
                 let length = 0;
                 for (let part; length < maxLength && (part = (await reader?.read())?.value); length += part.length) {
