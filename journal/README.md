@@ -23,12 +23,12 @@ Each file records a problem, the options that were tried with their numbers, and
 - **History and keys:** [history-model](history-model.md), [history-store](history-store.md), [merge-rules](merge-rules.md), [sync-gaps](sync-gaps.md),
   [key-distribution](key-distribution.md), [outbox-order](outbox-order.md), [order-across-conversations](order-across-conversations.md),
   [encrypted-backup](encrypted-backup.md), [attachments](attachments.md), [signals](signals.md), [disappearing-messages](disappearing-messages.md), [consent-and-mute](consent-and-mute.md),
-  [only-copy-of-the-history](only-copy-of-the-history.md),
+  [feature-targets](feature-targets.md), [only-copy-of-the-history](only-copy-of-the-history.md),
   [receipts-and-audits](receipts-and-audits.md), [device-growth](device-growth.md), [device-growth-targets](device-growth-targets.md)
 - **Groups:** [group-log](group-log.md), [logged-groups](logged-groups.md), [group-imports](group-imports.md), [deleting-holds](deleting-holds.md), [large-groups](large-groups.md), [membership-races](membership-races.md),
   [admin-ranks](admin-ranks.md), [change-tags](change-tags.md)
 - **The SDK:** [sdk-api](sdk-api.md), [device-session](device-session.md), [device-event-loop](device-event-loop.md), [device-store](device-store.md),
-  [bindings](bindings.md), [javascript](javascript.md), [phones](phones.md)
+  [bindings](bindings.md), [javascript](javascript.md), [browser-targets](browser-targets.md), [phones](phones.md)
 - **Test tools:** [simulator](simulator.md), [device-simulator](device-simulator.md), [load-generator](load-generator.md),
   [distributed-benchmark](distributed-benchmark.md), [capacity-search](capacity-search.md), [stage-histograms](stage-histograms.md),
   [fault-workloads](fault-workloads.md), [workload-faults](workload-faults.md), [machine-faults](machine-faults.md), [gray-fault-injection](gray-fault-injection.md),

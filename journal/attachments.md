@@ -31,8 +31,8 @@ A video of 100 MB, sent as messages, put 620 MB on the relay and blocked every o
 
 ## What remains
 
-- Repeat the manual's measurements with the Rust benchmark in a release build, which did not finish on the saturated machine. At 1 Gbit/s an upload took 0.16 to 0.33 s more than a plain one. That was not profiled;
-  the first chunks' serial start, the last chunk's fsync, and the message's own round trip are the likely parts.
+[feature-targets](feature-targets.md) has the later measurements.
+
 - The fuzz target `attachments` has not run under libFuzzer. Its checks passed 5,000,000 random mutations, of which 2,350,000 had a valid attachment. Nor was a transfer timed in a browser, or tested from one against S3.
 - A message that waits in the outbox beyond an eighth of the chunks' lifetime is not held while they are uploaded again. No test covers that second upload.
 - The chunks of a cancelled upload that were in flight, and those of a file that an edit has replaced, only expire.

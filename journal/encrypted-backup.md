@@ -36,8 +36,8 @@ machine. Only the bytes are reliable. The messages have 200 bytes of text.
 
 ## What stands in the way
 
-- The target for an import, at most twice the time of a catch-up of 300,000 operations, is not measured. Runs with 30,000 and 300,000 printed nothing
-  before their timeouts of 80 s and 400 s, and the run above had not exited after 60 s. The load may explain that; nobody has checked.
+[feature-targets](feature-targets.md) has the later measurements.
+
 - The device simulator calls `back_up` only with `--settings`, where other devices answer too. It needs new recovery keys, and a check that a later device shows what the writer showed.
 - A recovered device shows a gap until another device answers, because it cannot know that the backup is the latest. An account without correspondents keeps it.
 - If version 0.2.0 revokes the last writer, or a writer races its revocation, only devices that have seen that manifest can read the backup.

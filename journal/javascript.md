@@ -60,11 +60,8 @@ help either, because at 600 ms even that has not happened. The driver now keeps 
 
 ## What remains
 
-- Repeat the manual's measurements with release builds, on idle cores. With the smaller module, Chromium took twice as long as before, on a busier machine and
-  beside debug builds, so the cost of `opt-level = "z"` is not known by itself. Node.js missed its ratio in those builds.
-- The package grew to 1.86 MB with attachments, and to 1.97 MB with backups and the rest of the group log, so it is within 2% of its limit of 2 MB. `wasm-opt`, and leaving out rayon and the TOML parser, are untried.
-- A link shows a count but no total, because the supplier announces none. Its time in a browser was not measured.
+[browser-targets](browser-targets.md) has the later measurements.
+
 - An idempotency key for changes would remove `interrupted`, and a bot's duplicate answers.
 - A frozen leader stops the other tabs. They could take its lock with `steal`, but not its file handles.
 - Safari, phones and Electron were never run. Firefox ESR 153 passed the shared scenarios once, by hand.
-- The chat needs typing indicators once the SDK has signals.

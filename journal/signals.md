@@ -18,6 +18,7 @@ An app could send a notice of typing only as a message. It was stored on the rel
 
 ## What remains
 
+[feature-targets](feature-targets.md) has the later measurements.
+
 - The relay's simulator and the protocol client of `promise-check` send no signals or mutes. Only that checker's SDK devices do.
-- A signal still waits for the envelopes that precede it in the socket, and for the device's current step. [The manual](../docs/device-performance.md#signals-and-erasure) has the numbers. The maximum misses the target of 50 ms in both runs so far, and was not profiled.
 - Groups of more than 1,024 members would need a group key, since a signal carries one key per device.
