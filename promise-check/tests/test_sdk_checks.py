@@ -347,6 +347,32 @@ def test_messages_are_shown_until_their_expiry(
     assert script.find_kinds() == kinds
 
 
+@pytest.mark.parametrize(
+    ("editor", "is_flushed", "is_deleted", "kinds"),
+    [
+        ("laptop", False, True, set()),
+        ("laptop", True, True, {"not_erased"}),
+        ("laptop", False, False, {"not_erased"}),
+        ("desktop", False, True, {"not_erased"}),
+    ],
+)
+def test_expired_message_looks_deleted_only_while_the_edit_of_its_device_is_pending(
+    script: Script, editor: str, is_flushed: bool, is_deleted: bool, kinds: set[str]
+) -> None:
+    message = DELETED._replace(message_id="1") if is_deleted else EDITED._replace(text=FIRST_EDIT)
+    script.steps = {
+        "laptop": script.steps["laptop"],
+        "desktop": record.DeviceAdded("desktop", "alice"),
+        "create": record.ConversationCreated("chat", frozenset(["alice", "bob"]), lifetime_s=5),
+        "send": script.steps["send 1"],
+        "flush": record.Flushed("laptop"),
+        "edit": Submitted(editor, "chat", Action.EDIT, "1", FIRST_EDIT, ONE),
+        "view": replace(build_view("laptop", message), start_s=19),
+    }
+    script.insert_steps("view", *[record.Flushed(editor)] * is_flushed)
+    assert script.find_kinds() & {"not_erased"} == kinds
+
+
 def test_expired_text_in_a_store(script: Script) -> None:
     script.steps["create"] = record.ConversationCreated("chat", frozenset(["alice", "bob"]), lifetime_s=5)
     assert script.find_kinds() == {"not_erased"}

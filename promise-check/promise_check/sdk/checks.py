@@ -137,7 +137,7 @@ class _ViewAudit:
             if send is None or send.index > self._index or send.author != message.author:
                 yield "corrupted", f"shows {message}, which its author did not send"
             elif self._model.has_expired(send, self._view.start_s) and not self._is_reissuable(send):
-                if not message.is_pending:
+                if not message.is_pending and not (message.is_deleted and self._has_pending_edit(message.message_id)):
                     yield "not_erased", f"shows {message} after its expiry"
             elif message.is_deleted:
                 delete = self._conversation.deletes.get(message.message_id)
@@ -235,6 +235,15 @@ class _ViewAudit:
                     yield "wrong_read_state", f"shows {message} as unread despite a read marker"
                 if not message.is_deleted and message.message_id in erased_ids - unacknowledged_ids:
                     yield "not_erased", f"shows {message} despite the deletion of its conversation"
+
+    def _has_pending_edit(self, message_id: str) -> bool:
+        """Until its own edit is acknowledged, a device keeps an expired message, which looks deleted."""
+        return not self._view.is_final and any(
+            (edit.submitted.action, edit.submitted.device, edit.submitted.subject)
+            == (Action.EDIT, self._view.device, message_id)
+            and edit.index < self._index < edit.acknowledged_index
+            for edit in self._conversation.operations
+        )
 
     def _check_consent(self) -> Iterator[tuple[str, str]]:
         """Only its own account's calls mute a conversation or accept a request, and a request has no receipt."""
