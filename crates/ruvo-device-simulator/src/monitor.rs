@@ -142,8 +142,9 @@ impl Monitor {
         let relay_restored_at = record.relay_restored_at;
         for operation in record.operations.iter_mut().filter(|it| Some(it.conversation) == conversation) {
             // A restored relay no longer tells whether it has delivered an incomplete send.
-            let may_be_uploaded =
-                operation.is_restored || relay_restored_at > Some(operation.compute_earliest_upload_time());
+            let may_be_uploaded = operation.is_restored
+                || (operation.discarded_at == NEVER
+                    && relay_restored_at > Some(operation.compute_earliest_upload_time()));
             if operation.failing_devices.contains(&self.device)
                 && (operation.acknowledged_at != NEVER || may_be_uploaded)
                 && client.list_failed_operations(id)?.iter().all(|failure| failure.operation_id != operation.id)

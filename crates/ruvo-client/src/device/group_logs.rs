@@ -269,6 +269,12 @@ impl GroupLogs {
             (GroupRequest::ListHeads, Ok(Some(response::Kind::GroupHeads(page)))) => {
                 self.handle_heads(context, page, now)
             }
+            // The group followed no log at the request. Its import is not under this ID, and must not be repaired there.
+            (GroupRequest::Fetch(id), _) if find_log_id(context, id)? != id => {
+                self.due_fetches.remove(&id);
+                self.end_fetch(id);
+                Ok(())
+            }
             (GroupRequest::Fetch(id), Ok(Some(response::Kind::GroupLog(page)))) => {
                 self.handle_page(context, uplink, id, page, now)
             }
