@@ -25,7 +25,7 @@ Each file records a problem, the options that were tried with their numbers, and
   [encrypted-backup](encrypted-backup.md), [attachments](attachments.md), [signals](signals.md), [disappearing-messages](disappearing-messages.md), [consent-and-mute](consent-and-mute.md),
   [feature-targets](feature-targets.md), [only-copy-of-the-history](only-copy-of-the-history.md),
   [receipts-and-audits](receipts-and-audits.md), [device-growth](device-growth.md), [device-growth-targets](device-growth-targets.md)
-- **Groups:** [group-log](group-log.md), [logged-groups](logged-groups.md), [group-imports](group-imports.md), [deleting-holds](deleting-holds.md), [large-groups](large-groups.md), [membership-races](membership-races.md),
+- **Groups:** [group-log](group-log.md), [logged-groups](logged-groups.md), [group-imports](group-imports.md), [deleting-holds](deleting-holds.md), [large-groups](large-groups.md), [group-targets](group-targets.md), [membership-races](membership-races.md),
   [admin-ranks](admin-ranks.md), [change-tags](change-tags.md)
 - **The SDK:** [sdk-api](sdk-api.md), [device-session](device-session.md), [device-event-loop](device-event-loop.md), [device-store](device-store.md),
   [bindings](bindings.md), [javascript](javascript.md), [browser-targets](browser-targets.md), [phones](phones.md)

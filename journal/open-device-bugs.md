@@ -34,6 +34,8 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | An app opens a device whose `create_account` result it never got, which erases the recovery key | Reading | [It looks like an app that has shown the key](discarded-recovery-key.md), unless the app confirms that with a new call. Not attempted | Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | After a relay restore and a lost store, a correspondent that returns late keeps a false gap, also in later groups | A tester | [A regression](late-correspondents.md#what-remains), kept because a silent loss was worse; found too late for an attempt | D `late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery` |
+| An admin whose device list has forked cannot change a group's members | The simulator | [The log keeps no fork point](group-targets.md#open) | D `admin_changes_the_members_after_its_device_list_has_forked` |
+| The delete of a restored message omits a former member | The simulator | [Its audience is that of the restored copy](group-targets.md#open) | M `delete_of_a_restored_message_reaches_a_former_member_that_has_its_first_copy` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
