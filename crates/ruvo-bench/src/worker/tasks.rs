@@ -16,6 +16,8 @@ use super::phase::compute_send_id;
 use crate::control::find_shard_index;
 use crate::population::AccountNumber;
 
+/// The setup waits this long for the last standby connections, which a node near its limit of sockets refuses.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The concurrent tasks of all local workers together.
 const TOTAL_TASK_WINDOW: u32 = 256;
 /// The concurrent tasks of each local worker, at least.
@@ -155,7 +157,7 @@ impl Worker<'_> {
                 active_indexes.push(index);
                 worker.drive_session(index, worker.last_progress_at)?;
             }
-            Ok(active_indexes.is_empty())
+            Ok(active_indexes.is_empty() || worker.last_progress_at.elapsed() > STANDBY_TIMEOUT)
         })
         .await?;
         Ok(())
