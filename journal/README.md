@@ -7,7 +7,7 @@ Each file records a problem, the options that were tried with their numbers, and
 - **Speed of the main job:** [hot-path](hot-path.md), [adaptive-batching](adaptive-batching.md), [commit-interval](commit-interval.md), [commit-slots](commit-slots.md),
   [resident-accounts](resident-accounts.md), [round-latency](round-latency.md), [sparse-traffic](sparse-traffic.md), [relay-memory](relay-memory.md),
   [login-cost](login-cost.md), [threads](threads.md), [event-loop-offloading](event-loop-offloading.md), [million-connections](million-connections.md), [short-logins](short-logins.md), [node-structure](node-structure.md), [send-protocol](send-protocol.md)
-- **Load and overload:** [load-following](load-following.md), [overload](overload.md), [sends-after-an-outage](sends-after-an-outage.md), [withdrawal](withdrawal.md), [full-links](full-links.md),
+- **Load and overload:** [load-following](load-following.md), [slow-machines](slow-machines.md), [overload](overload.md), [sends-after-an-outage](sends-after-an-outage.md), [withdrawal](withdrawal.md), [full-links](full-links.md),
   [slow-links](slow-links.md), [relay-limits](relay-limits.md), [reconnect-storms](reconnect-storms.md), [load-balancer](load-balancer.md)
 - **Replication and recovery:** [multi-raft](multi-raft.md), [replica-recovery](replica-recovery.md), [recovery-authority](recovery-authority.md),
   [old-disks](old-disks.md), [fence-by-claims](fence-by-claims.md), [peers-as-sync-counter](peers-as-sync-counter.md), [shutdown-proofs](shutdown-proofs.md),
@@ -38,7 +38,7 @@ Each file records a problem, the options that were tried with their numbers, and
 
 - **Measurements:** [time-budget](time-budget.md), [baseline](baseline.md), [capacity](capacity.md), [scaling-runs](scaling-runs.md), [thousand-machines](thousand-machines.md),
   [availability-runs](availability-runs.md), [simulated-availability](simulated-availability.md), [cost-of-version-0.2.0](cost-of-version-0.2.0.md),
-  [no-fault-stalls](no-fault-stalls.md)
+  [no-fault-stalls](no-fault-stalls.md), [load-targets](load-targets.md), [availability-targets](availability-targets.md)
 - **Reviews and checks:** [device-code-review](device-code-review.md), [device-review](device-review.md), [device-rules-review](device-rules-review.md),
   [relay-code-review](relay-code-review.md), [storage-code-review](storage-code-review.md), [recovery-review](recovery-review.md),
   [independent-promise-check](independent-promise-check.md), [final-promise-check](final-promise-check.md), [new-user-trial](new-user-trial.md),

@@ -55,7 +55,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A partition hides the [withdrawal of a request to stop](stop-notices.md), so a node needs a restart | Review | It equals a partition from a history that still runs |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
-| A disk below the threshold for shedding delays a send by one read of a record | Seeds | Of `--availability` seeds 0 to 2,499, 154 have a slow disk on one machine or zone, and 10 of them miss the latency bound, such as 45, 124 and 735. In eight, the slow node loads a record for that send. Seeds 636 and 1149 are not diagnosed. Version 0.2.0 passes all 154, for which it draws other latencies. A lower threshold was not tried |
+| A disk below the threshold for shedding delays a send by one read of a record | Seeds | 7 of 240 simulated slow disks miss the latency bound ([slow-machines.md](slow-machines.md#slow-disks)) |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
 | If a copy has split once and the other history twice, `status` names only one child, and omits a valid `--keep parent` | Tester | Found after the last fixes; not attempted |
