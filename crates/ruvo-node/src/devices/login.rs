@@ -372,7 +372,6 @@ impl DevicesView<'_> {
         welcome.send_window = select_send_window(uses_partial_acks);
         let (opens_standby, is_takeover) = (pending.login.opens_standby, pending.is_takeover());
         self.context.counters.takeover_count += u64::from(is_takeover);
-        self.state.send_queue.record_outage(connection_id, pending.login.outage_ms, self.context.now.instant);
         self.context.counters.token_login_count += u64::from(!pending.login.token.is_empty());
         connection.state = ConnectionState::LoggedIn(Session {
             shard_id,

@@ -2,8 +2,6 @@
 //!
 //! A connection is in the queue of the lane of its first waiting send. Its position there is its *turn*: the time at
 //! which that send first arrived, even if it was refused then. See `journal/overload.md`.
-//!
-//! The sends that a device has accumulated during an outage get a later turn. See `journal/sends-after-an-outage.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -24,16 +22,8 @@ const SEND_OVERHEAD_BYTES: usize = 96;
 /// The bounds of the delay that a refusal asks for. A device adds up to as much again.
 pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
-/// An outage that is shorter is a failover, whose sends are urgent. A longer one defers them by no more than the maximum.
-const MIN_OUTAGE: Duration = Duration::from_secs(5);
-const MAX_DEFERRAL: Duration = Duration::from_secs(60);
-/// The accumulated sends are those that arrive within this time of the login.
-const ACCUMULATED_SEND_WINDOW: Duration = Duration::from_secs(3);
 
 pub struct SendQueue {
-    /// The turn of the sends of each connection that has recently logged in after an outage, and those logins in order.
-    deferred_turns: HashMap<ConnectionId, Instant>,
-    recent_logins: VecDeque<(Instant, ConnectionId)>,
     connections: HashMap<ConnectionId, WaitingSends>,
     lanes: BTreeMap<Lane, LaneQueue>,
     total_bytes: usize,
@@ -67,30 +57,7 @@ struct WaitingSend {
 
 impl SendQueue {
     pub fn new(max_bytes: usize) -> Self {
-        let (deferred_turns, recent_logins, connections, lanes) = Default::default();
-        Self { deferred_turns, recent_logins, connections, lanes, total_bytes: 0, max_bytes }
-    }
-
-    /// Defers the turn of the sends that follow a login by the device's `outage_ms`.
-    pub fn record_outage(&mut self, connection_id: ConnectionId, outage_ms: u32, now: Instant) {
-        self.expire_logins(now);
-        let outage = Duration::from_millis(outage_ms.into());
-        if outage >= MIN_OUTAGE {
-            self.deferred_turns.insert(connection_id, now + outage.min(MAX_DEFERRAL));
-            self.recent_logins.push_back((now, connection_id));
-        }
-    }
-
-    /// Returns the turn of a send that arrives for the first time.
-    pub fn select_turn(&mut self, connection_id: ConnectionId, now: Instant) -> Instant {
-        self.expire_logins(now);
-        self.deferred_turns.get(&connection_id).copied().unwrap_or(now)
-    }
-
-    fn expire_logins(&mut self, now: Instant) {
-        while let Some((_, id)) = self.recent_logins.pop_front_if(|(time, _)| *time + ACCUMULATED_SEND_WINDOW <= now) {
-            self.deferred_turns.remove(&id);
-        }
+        Self { connections: HashMap::default(), lanes: BTreeMap::new(), total_bytes: 0, max_bytes }
     }
 
     pub fn list_lanes(&self) -> Vec<Lane> {
@@ -221,20 +188,6 @@ mod tests {
         }
         assert_eq!(drain_lane(&mut queue, LANE, start + Duration::from_secs(1)), [9, 1, 9, 9, 2, 9, 1, 3]);
         assert_eq!(queue.total_bytes, 0);
-    }
-
-    #[test]
-    fn accumulated_sends_yield_for_the_duration_of_their_outage() {
-        let (mut queue, start) = (SendQueue::new(1 << 20), Instant::now());
-        for (number, outage_ms) in [(1, u32::MAX), (2, 10_000), (3, 2_000), (4, 10_000)] {
-            queue.record_outage(ConnectionId(number), outage_ms, start);
-        }
-        for (number, arrival_s) in [(1, 0), (2, 0), (3, 0), (5, 1), (4, 4), (6, 9), (7, 11), (8, 61)] {
-            let turn = queue.select_turn(ConnectionId(number), start + Duration::from_secs(arrival_s));
-            push_send(&mut queue, number, 2, turn).unwrap();
-        }
-        assert_eq!(drain_lane(&mut queue, LANE, start + Duration::from_secs(61)), [3, 5, 4, 6, 2, 7, 1, 8]);
-        assert!(queue.deferred_turns.is_empty());
     }
 
     #[test]

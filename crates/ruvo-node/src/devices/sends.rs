@@ -239,14 +239,13 @@ impl DevicesView<'_> {
             return Ok(self.submit_send(connection_id, send, work)?);
         }
         let kept_turn = tracker.queues.kept_turn.filter(|&(sequence, _)| sequence <= send_sequence);
-        let turn = kept_turn.map_or_else(|| queue.select_turn(connection_id, now), |(_, turn)| turn);
-        match queue.push(connection_id, shard_id, &send, work, turn) {
+        match queue.push(connection_id, shard_id, &send, work, kept_turn.map_or(now, |(_, turn)| turn)) {
             Ok(()) => {
                 tracker.waiting_count += 1;
                 self.context.counters.queued_send_count += 1;
             }
             Err(retry_delay) => {
-                tracker.queues.kept_turn.get_or_insert((send_sequence, turn));
+                tracker.queues.kept_turn.get_or_insert((send_sequence, now));
                 let refusal = build_overload_error("too many sends wait for admission");
                 self.refuse_next_send(connection_id, refusal.with_retry_delay(retry_delay));
             }

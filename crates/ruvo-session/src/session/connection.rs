@@ -537,10 +537,7 @@ impl Session {
         let leader_wait = if is_takeover { TAKEOVER_LEADER_WAIT } else { self.draw_leader_wait() };
         let token = self.find_token().filter(|_| authentication == Authentication::Token).map(Bytes::copy_from_slice);
         let login = self.login.as_ref().expect("only a session with credentials logs in");
-        let outage =
-            if self.failure_count > 0 { now.saturating_duration_since(self.outage_start) } else { Duration::ZERO };
         let login_frame = FrameBuilder::encode_message(client_message::Kind::Login(Login {
-            outage_ms: outage.as_millis().try_into().unwrap_or(u32::MAX),
             token: token.unwrap_or_default(),
             incarnation: login.incarnation,
             replaced_incarnation: login.replaced_incarnation,

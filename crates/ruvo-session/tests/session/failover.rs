@@ -257,18 +257,6 @@ fn device_waits_at_the_surviving_replica_without_frequent_logins_or_growing_time
 }
 
 #[test]
-fn login_states_the_duration_of_the_outage() {
-    let mut fixture = Fixture::start_logged_in(false);
-    fixture.send_operation();
-    let start = fixture.now;
-    while fixture.now < start + Duration::from_secs(30) {
-        fixture.lose_connection();
-        fixture.wait_for_connect();
-    }
-    assert_eq!(u128::from(fixture.answer_challenge().outage_ms), (fixture.now - start).as_millis());
-}
-
-#[test]
 fn missing_leader_is_reported_until_no_replica_confirms_it() {
     let mut fixture = Fixture::start_logged_in(false);
     fixture.receive(build_redirect(&["b", "c", "a"], true));
