@@ -12,7 +12,7 @@ oracles were too broad, and two targets for 5,000 accounts were not shown to be 
 | 3. Order across conversations, and no wait for another device | `delivery_order`, for which a gap is now an excuse only after a fault. `message_that_precedes_its_head_…` | A log whose shard is silent for 5 s is overtaken, with a gap. An operation in a group without an import can wait 5 s for answers |
 | 4. Stored histories open, and their groups continue | `group_of_the_last_release_shows_the_same_…`, and backups of old groups | A group in which all remaining devices have a gap, while a member never answers, cannot be imported |
 | No cycle among the modules of `device/` | None by name matching, also within `sync`, `outbox`, `inbox` and `gap_state` | |
-| 20,000 new seeds pass | **Not met.** 5 of 5,312 failed on three builds with these fixes, and 3 of 700 with `--imports` and six features that lose data. Before them, 8 of 9,904 did | [The open seeds](#open). A seed takes 1.4 s of CPU time, so 20,000 need 8 core-hours per build |
+| 20,000 new seeds pass | **Not met.** 6 of 6,400 failed on three builds with these fixes, and 3 of 700 with `--imports` and six features that lose data. Without the fixes and with the broader oracle, 8 of 9,904 sampled seeds did | [The open seeds](#open). A seed takes 1.4 s of CPU time, so 20,000 need 8 core-hours per build |
 
 ## 5,000 accounts
 
@@ -73,4 +73,4 @@ A seed that passes after a fix may just have another history. 810002165, 8100082
 | 1057 | An admin whose device list has forked cannot change the members | The log keeps no fork point, so accepting a fork would readmit a revoked key, and existing devices would refuse the entry. It has an expected failure |
 | 810014834 | The delete of a restored message omits a former member that has the first copy | A wider audience gives a lasting gap to one that lacks it. It has an expected failure |
 | 810006407 at 3954f13c, 810018466 at e4432c62 with `--imports` | A false gap | Not diagnosed |
-| 810020158 at ba57ea14 with `--churn` | After two restores of the relay, an account that was removed and added again is no member | Not diagnosed |
+| 810020158 and 810020560 at ba57ea14 with `--churn` | After repeated restores of the relay, an account that was removed and added again is no member. In the second, its devices also list former members | Not diagnosed, and without a test. Probably the lost removal is repeated and the add is not |
