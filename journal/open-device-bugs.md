@@ -1,6 +1,9 @@
 # Open bugs of the devices
 
-Each test asserts the promised behavior and is expected to fail in its last assertion. `D` is the module `known_issues` of
+[known-issues.md](../docs/known-issues.md) describes these for users. Each bug of the first two tables has a test, and those [of the last section](#without-a-test) have none that is expected to fail.
+
+Each test asserts the promised behavior and is expected to fail in its last assertion. `cargo test --workspace known_issues` runs the Rust ones, except the three of
+`device::tests::admission` and the one of `repeated_grants`. `D` is a module `known_issues` of
 `cargo test -p ruvo --test device`, which runs real clusters. `M` is that of `cargo test -p ruvo-history --test merge`, which applies operations
 without a relay. Every finder is a model, or the device simulator. Unless a row links to an attempt, none was made when these tests were written.
 The bugs of holds [went with them](deleting-holds.md). Those that name voiding, confirmations or claims concern only operations from before a group's import.
@@ -11,11 +14,11 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
-| A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
+| A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `device::tests::admission::key_cutoffs::cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
-| A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
+| A leaving that a relay restore has lost does not bind until its device connects | Not recorded | Only that device has the entry: an [accepted cost](group-targets.md#guarantees) of the log | D `leave_that_the_relay_has_lost_binds_before_its_device_connects` |
 | A direct conversation that is lost everywhere shows no gap when it is opened again | The simulator | Its next opening looks like its first: [impossible](limits-of-evidence.md#a-conversation-that-is-lost-everywhere). The account shows a gap | D `conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again` |
 | A retry reaches a member that was removed after its encryption | Reading | The message precedes the removal, so no promise is broken. [An attempt passes the test](removed-recipients.md#an-attempt-for-unaccepted-sends), but renews every session at each such reconnect, and was left out without a test under load | D `retry_of_an_unaccepted_send_omits_a_removed_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
@@ -29,7 +32,7 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 |---|---|---|---|
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A snapshot's pending message follows later ones if a new epoch hides its restore | The simulator | [An attempt backdated every offline message, and hid one from a new member](order-after-an-undetected-restore.md#an-attempt-that-was-reverted) | D `message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore` |
-| A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
+| A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `preview_hides_a_message_that_overtakes_the_removal_of_its_author` of `ruvo-client` |
 | A client that Kotlin's `withTimeout` discards keeps other processes out until the call is repeated or it is collected | Reading | [Narrowed](discarded-recovery-key.md#a-discarded-client). Until a second call, it looks like one that the scope has passed on | Kotlin's `knownIssueDiscardedClientReleasesItsDirectoryToAnotherProcess` |
 | An app opens a device whose `create_account` result it never got, which erases the recovery key | Reading | [It looks like an app that has shown the key](discarded-recovery-key.md), unless the app confirms that with a new call. Not attempted | Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
@@ -38,7 +41,7 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | The delete of a restored message omits a former member | The simulator | [Its audience is that of the restored copy](group-targets.md#open) | M `delete_of_a_restored_message_reaches_a_former_member_that_has_its_first_copy` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
-| Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
+| Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `repeated_grants::chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 | A clock that is set back after a restore in place misplaces operations | Reading | Only the clock tells an operation of the backup from one that an earlier process has created since the restore: the files are the same | D `message_after_a_restore_in_place_keeps_its_position_although_the_clock_is_set_back` |
 | A send after a deletion that was cancelled or timed out fails with `account_deleted` | A tester | Without the response, the device cannot know whether the relay has the request. Refusing sends until it does would stop an offline device; not attempted | D `send_after_a_deletion_that_timed_out_is_refused_or_delivered` |
@@ -58,3 +61,33 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_delays_no_send`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
+
+No expected-failure test was written for these either:
+
+| Bug | Described in |
+|---|---|
+| A pruning completes within the last round trips of another device's revocation of itself | [only-copy-of-the-history](only-copy-of-the-history.md#a-pruning-that-is-offline) |
+| Damage to an unencrypted store's log, or to a page's checksum, is undetected | [damaged-database-pages](damaged-database-pages.md) |
+| A restored outbox sends a message that had failed | [sending.md](../docs/sending.md#after-a-restore-of-the-device) |
+| A recovered device passes a forgery on after it has revoked the cutoff's signer | [recovered-device-passed-forgeries-on](recovered-device-passed-forgeries-on.md) |
+| Nobody repeats a removal that a relay restore has lost | [logged-groups.md](../docs/logged-groups.md#after-a-restore-of-the-relay) |
+| A relay restore loses a group's creation, whose device is then revoked | [group-log.md](../docs/group-log.md#after-a-loss-of-data) |
+| A nonexistent account succeeds the last admin while its shard is silent | [known-issues.md](../docs/known-issues.md#groups) |
+| A deleted account stays listed in a group that no device has revealed within an hour | [deletion-with-hidden-groups](deletion-with-hidden-groups.md) |
+| A new member lacks the state if every earlier member has a gap or has left | [logged-groups.md](../docs/logged-groups.md#conversation-state) |
+| A message whose group's shard is silent for 5 s is overtaken | [group-targets](group-targets.md#guarantees) |
+| After a relay restore, a device imports a group without a lost change | [group-imports.md](../docs/group-imports.md#limits) |
+| Operations fail while no informed device has imported their group | [group-targets](group-targets.md#only-an-informed-device-imports) |
+| An import omits a change if every copy of an earlier one is damaged | [deleting-holds](deleting-holds.md#tests). The seed that was its expected failure no longer fails |
+| A message that raced with a change of members before the import is hidden or missing | [membership-graph.md](../docs/membership-graph.md#limits) |
+| A false gap in two seeds, not diagnosed | [group-targets](group-targets.md#open) |
+| An account is no member after a removal, an add and two relay restores | [group-targets](group-targets.md#open) |
+| A new epoch leaves a gap although nothing is missing | [device.md](../docs/device.md#gaps) |
+| A restored relay lacks a sender's device, or a recipient's account | [unknown-device-message](unknown-device-message.md), [unknown-recipient](unknown-recipient.md) |
+| A lost block or unblock wins while the restored relay's clock is behind it | [unblock-after-relay-restore](unblock-after-relay-restore.md#the-latest-change-wins) |
+| `sync` and `flush` wait for another account's unavailable shard | [sync-and-unavailable-shards](sync-and-unavailable-shards.md) |
+| A killed `send_file` of a stream or a changed file does not resume | [attachments.md](../docs/attachments.md#sending) |
+| A paused node of a directory object store stalls a transfer for 30 s | [known-issues.md](../docs/known-issues.md#errors-and-delays) |
+| An upgrade on a full disk fails to open the store on iOS or from 0.1.0, and otherwise breaks previews | [migration-on-full-disk](migration-on-full-disk.md) |
+| A device of 0.2.0 reads only 2,048 entries of a device list | [device-list-length](device-list-length.md) |
+| The SDK has never run on a phone, and Swift was never compiled | [phones](phones.md) |
