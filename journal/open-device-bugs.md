@@ -81,7 +81,7 @@ No expected-failure test was written for these either:
 | An import omits a change if every copy of an earlier one is damaged | [deleting-holds](deleting-holds.md#tests). The seed that was its expected failure no longer fails |
 | A message that raced with a change of members before the import is hidden or missing | [membership-graph.md](../docs/membership-graph.md#limits) |
 | A false gap in two seeds, not diagnosed | [group-targets](group-targets.md#open) |
-| An account is no member after a removal, an add and two relay restores | [group-targets](group-targets.md#open) |
+| An account is no member after a removal, an add and repeated relay restores, not diagnosed | [group-targets](group-targets.md#open) |
 | A new epoch leaves a gap although nothing is missing | [device.md](../docs/device.md#gaps) |
 | A restored relay lacks a sender's device, or a recipient's account | [unknown-device-message](unknown-device-message.md), [unknown-recipient](unknown-recipient.md) |
 | A lost block or unblock wins while the restored relay's clock is behind it | [unblock-after-relay-restore](unblock-after-relay-restore.md#the-latest-change-wins) |
