@@ -25,6 +25,8 @@ pub struct Imports {
     gap_versions: BTreeMap<ConversationId, u64>,
     /// The groups whose members the session has asked for an import.
     requested_ids: BTreeSet<ConversationId>,
+    /// The groups for whose import the relay's counts of withheld changes were refreshed.
+    recounted_ids: BTreeSet<ConversationId>,
     /// When each group stops waiting for answers, or each log for entries that the relay has lost.
     deadlines: BTreeMap<ConversationId, Instant>,
 }
@@ -67,7 +69,7 @@ impl Imports {
             }
             let context = &mut *step.context;
             if context.history.run(&context.store, |history| history.has_unlogged_removal(id))? {
-                if !context.uses_group_logs() || step.sync.may_lack_member_changes(context, id, false)? {
+                if !context.uses_group_logs() || self.may_lack_member_changes(step, id, false)? {
                     self.gap_versions.insert(id, step.context.gap_version);
                     continue;
                 }
@@ -75,7 +77,7 @@ impl Imports {
             }
             match review_group(step, id)? {
                 Some(status) if status.needs_import && step.context.uses_group_logs() => {
-                    if !step.sync.may_lack_member_changes(step.context, id, false)?
+                    if !self.may_lack_member_changes(step, id, false)?
                         && let ImportProgress::Waiting = self.append_import(step, id)?
                     {
                         is_waiting = true;
@@ -111,7 +113,7 @@ impl Imports {
         let Some(status) = review_group(step, id)?.filter(|it| it.needs_import || it.is_contested) else {
             return Ok(ImportProgress::Complete);
         };
-        if step.sync.may_lack_member_changes(step.context, id, !status.needs_import)? {
+        if self.may_lack_member_changes(step, id, !status.needs_import)? {
             if self.requested_ids.insert(id) {
                 step.sync.request_import(step.context, id)?;
             }
@@ -133,10 +135,26 @@ impl Imports {
         *self.deadlines.entry(id).or_insert(now + ANSWER_TIMEOUT) > now
     }
 
+    /// Whether the device is uninformed about the group `id`. A later import then needs new counts.
+    fn may_lack_member_changes(
+        &mut self,
+        step: &mut GroupStep<'_, '_>,
+        id: ConversationId,
+        follows_log: bool,
+    ) -> Result<bool> {
+        let is_uninformed = step.sync.may_lack_member_changes(step.context, id, follows_log)?;
+        if is_uninformed {
+            self.recounted_ids.remove(&id);
+        }
+        Ok(is_uninformed)
+    }
+
     /// Appends the next entry of the log that the stored membership operations of the group `id` determine.
     fn append_import(&mut self, step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<ImportProgress> {
         let context = &mut *step.context;
-        if context.directory.resolve_device(&context.store, context.address())?.is_none() {
+        if context.directory.resolve_device(&context.store, context.address())?.is_none()
+            || (self.recounted_ids.insert(id) && step.sync.refresh_withheld_counts(context, id)?)
+        {
             return Ok(ImportProgress::Waiting);
         }
         let (log_id, change) = run_as_author(context, |history, author| history.prepare_import(id, author))?;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_history::ConversationId;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{self, ListBlockedAccounts, SetBlocked, request};
 
@@ -69,6 +70,22 @@ impl HistorySync {
 
     pub(in crate::device) fn invalidate_blocked_accounts(&mut self) {
         self.blocked_accounts.is_requested = false;
+    }
+
+    /// Fetches the list again if an account of the group `id` is blocked without a withheld change of members, and returns whether
+    /// it does. The relay does not report that a count has increased.
+    pub(in crate::device) fn refresh_withheld_counts(
+        &mut self,
+        context: &mut Context,
+        id: ConversationId,
+    ) -> Result<bool> {
+        for &account_id in &self.blocked_accounts.uncounted_ids {
+            if context.history.run(&context.store, |history| history.is_shared(id, account_id))? {
+                self.invalidate_blocked_accounts();
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The session repeats an unanswered request on the new connection, so its answer is current.

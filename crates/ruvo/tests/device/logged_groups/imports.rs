@@ -190,6 +190,22 @@ fn block_prevents_an_import_only_if_it_has_withheld_a_change_of_members() {
 }
 
 #[test]
+fn block_that_withholds_a_removal_during_a_connection_prevents_an_import() {
+    let cluster = TestCluster::start();
+    let unlogged = UnloggedGroups::enable();
+    let ([admin, blocker, removed], group_id) = create_group(&cluster, 3);
+    drop(unlogged);
+    let blocker = blocker.restart();
+    blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    // It stays connected, so its list of blocks precedes the removal.
+    blocker.sync(TIMEOUT).unwrap();
+    admin.publish(group_id, build_removal(&removed));
+
+    assert_eq!(send_failing_message(&blocker, group_id), "missing_membership");
+    assert_eq!(count_entries(&blocker, group_id), 0);
+}
+
+#[test]
 fn devices_that_all_have_a_gap_import_once_each_member_has_answered() {
     let cluster = TestCluster::start();
     let ([admin, member], group_id) = create_old_group(&cluster, 2, |devices, id| {
