@@ -27,6 +27,10 @@ impl Context {
             return Ok(());
         }
         tracing::warn!("another device has revoked itself before it learned of a pruning, which is undone");
+        self.restore_retained_contents()
+    }
+
+    pub(super) fn restore_retained_contents(&mut self) -> Result<()> {
         while let Some((handle, location)) = self.store.retained_contents().find_last()? {
             self.store.retained_contents().erase(handle)?;
             let result = self.store.contents.borrow().read(location);

@@ -6,6 +6,7 @@ mod deleted_members;
 mod delivery_events;
 mod expiry;
 mod growth;
+mod pruning;
 mod receiving;
 mod restored_copies;
 mod sealing;

@@ -68,6 +68,7 @@ impl Device {
     }
 
     pub fn read_backup_page(&mut self, id: ConversationId, cursor: Option<SyncCursor>) -> Result<BackupPage> {
+        let has_pending_pruning = self.has_pending_pruning();
         let (account_id, Context { history, store, .. }) = (self.context.account_id(), &mut self.context);
         let BackupDots { known, awaited_contents } = store.backups().load_dots(id)?;
         let (mut known, unacknowledged_handles) =
@@ -84,7 +85,10 @@ impl Device {
             let mut page = history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)?;
             let headers =
                 page.operations.iter().filter(|it| it.content.is_none() && it.header.payload.content_hash.is_some());
-            erased_dots.extend(headers.map(|operation| operation.header.dot()));
+            // The pruning may yet be undone, so the backup keeps awaiting those contents.
+            if !has_pending_pruning {
+                erased_dots.extend(headers.map(|operation| operation.header.dot()));
+            }
             if !erased_dots.is_empty() {
                 let awaited_dots = history.list_awaited_contents(id)?;
                 erased_dots.retain(|&dot| !awaited_dots.contains(dot));
