@@ -72,5 +72,6 @@ A seed that passes after a fix may just have another history. 810002165, 8100082
 |---|---|---|
 | 1057 | An admin whose device list has forked cannot change the members | The log keeps no fork point, so accepting a fork would readmit a revoked key, and existing devices would refuse the entry. It has an expected failure |
 | 810014834 | The delete of a restored message omits a former member that has the first copy | A wider audience gives a lasting gap to one that lacks it. It has an expected failure |
-| 810006407 at 3954f13c, 810018466 at e4432c62 with `--imports` | A false gap | Not diagnosed |
-| 810020158 and 810020560 at ba57ea14 with `--churn` | After repeated restores of the relay, an account that was removed and added again is no member. In the second, its devices also list former members | Not diagnosed, and without a test. Probably the lost removal is repeated and the add is not |
+| 810006407 at 3954f13c and ba57ea14 | New members await state that they have | Each add came from a device with a gap, so it announced state, and no marker followed. Each of three accounts then left for a while. Their terms cover every version, but `verify_state` combines only the device's own with one supplier's, and asks only accounts that were members at its add. A fix must store and merge several summaries. It has an expected failure |
+| 810018466 at e4432c62 and ba57ea14 with `--imports` | A lasting hole in the author's stream | A write of state failed and became a no-op, which has no second copy. Its header was damaged before another device had it, and the final stores lack that dot. The header is really lost, but the oracle assumes a second copy of every write of state, so it reports a false gap. The oracle is unchanged |
+| 810020158 and 810020560 at ba57ea14 with `--churn` | An account that was removed and added again is no member after a fork. One restore suffices | A device's branch ends between the removal and the add: in the first seed that of the account's own restored backup, which leaves, and in the second that of a member that was removed meanwhile. `compare_branch` takes its repetition for a new decision, and drops the lost add. Ignoring all entries without an intent there would readmit an account whose later, real removal is repeated from another branch. A safe fix needs the repeated entry's identity in each repetition, which a leave and an admin's update lack. It has two expected failures. The former members that the second seed's account lists are those at its removal, as for any former member |

@@ -39,6 +39,8 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | After a relay restore and a lost store, a correspondent that returns late keeps a false gap, also in later groups | A tester | [A regression](late-correspondents.md#what-remains), kept because a silent loss was worse; found too late for an attempt | D `late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery` |
 | An admin whose device list has forked cannot change a group's members | The simulator | [The log keeps no fork point](group-targets.md#open) | D `admin_changes_the_members_after_its_device_list_has_forked` |
 | The delete of a restored message omits a former member | The simulator | [Its audience is that of the restored copy](group-targets.md#open) | M `delete_of_a_restored_message_reaches_a_former_member_that_has_its_first_copy` |
+| A device with only the start of a lost branch repeats a removal that the rest has overridden | The simulator | [The repetition looks like a new decision, which cancels the lost add](group-targets.md#open). Not attempted | M `lost_add_binds_although_the_added_account_has_only_its_earlier_removal`, `lost_add_binds_although_another_member_has_only_the_earlier_removal` |
+| New members await state for good if only three accounts together cover all versions | The simulator | [`verify_state` combines the terms of two accounts](group-targets.md#open). Not attempted | M `gap_ends_if_only_three_accounts_together_cover_all_versions` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `repeated_grants::chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
@@ -61,6 +63,7 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_delays_no_send`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
+| The damaged header of a failed write of state is a lasting gap | The simulator | [Its no-op has no second copy](group-targets.md#open). Not attempted | No device can know that the lost header was a no-op. Seed 810018466 shows it |
 
 No expected-failure test was written for these either:
 

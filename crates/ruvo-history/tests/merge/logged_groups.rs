@@ -12,6 +12,8 @@ struct Group {
     id: ConversationId,
     entries: Vec<GroupEntry>,
     accounts: BTreeMap<AccountId, (SigningKey, DeviceListEntry)>,
+    /// Whether the authors of changes may lack a write of conversation state.
+    has_gap: bool,
 }
 
 impl Group {
@@ -32,7 +34,7 @@ impl Group {
         });
         let members = devices[..member_count].iter().map(TestDevice::account_id).collect();
         let id = devices[0].create(Draft::CreateLoggedGroup { members }, 1).unwrap().conversation_id;
-        let mut group = Self { id, entries: Vec::new(), accounts };
+        let mut group = Self { id, entries: Vec::new(), accounts, has_gap: false };
         group.upload_intent(&mut devices[0], 1).unwrap();
         devices[..member_count].iter_mut().for_each(|device| group.fetch_log(device));
         (devices, group)
@@ -44,14 +46,17 @@ impl Group {
         assert_eq!(history.append_group_entries(self.id, &self.entries[version as usize..]).unwrap(), None);
     }
 
+    fn get_author(&self, device: &TestDevice) -> (&SigningKey, GroupAuthor<'_>) {
+        let (key, entry) = &self.accounts[&device.account_id()];
+        let (signing_key, device_list_entries) = (key.verifying_key().to_bytes(), std::slice::from_ref(entry));
+        (key, GroupAuthor { device: device.local_device.address, signing_key, device_list_entries })
+    }
+
     fn upload_intent(&mut self, device: &mut TestDevice, time_ms: u64) -> Result<(), HistoryError> {
         loop {
             self.fetch_log(device);
-            let ((key, entry), address) = (&self.accounts[&device.account_id()], device.local_device.address);
-            let (signing_key, device_list_entries) = (key.verifying_key().to_bytes(), std::slice::from_ref(entry));
-            let (author, mut history) =
-                (GroupAuthor { device: address, signing_key, device_list_entries }, device.open_history());
-            match history.plan_group_intent(self.id, false, &[])? {
+            let ((key, author), mut history) = (self.get_author(device), device.open_history());
+            match history.plan_group_intent(self.id, self.has_gap, &[])? {
                 IntentStep::Append(action) => {
                     let change = history.prepare_group_change(self.id, author, action, time_ms)?;
                     self.entries.push(change.sign(|text| key.sign(text).to_bytes()));
@@ -378,6 +383,71 @@ fn backup_repeats_no_leave_that_a_removal_has_completed_for_its_original() {
 
 mod known_issues {
     use super::*;
+
+    /// The relay loses the removal of account 1 and its later add, and the log forks. The account `witness_index` connects
+    /// before the admin, and has the add only with `has_add`. Returns whether account 1 is a member in the end.
+    fn is_member_after_lost_add(witness_index: usize, has_add: bool) -> bool {
+        let (mut devices, mut group) = Group::create::<3>(3);
+        let (id, changes) = (group.id, [build_removal(&devices[1]), build_add(&devices[1])]);
+        for (change, is_witnessed) in changes.into_iter().zip([true, has_add]) {
+            group.change_members(&mut devices[0], change, 10);
+            if is_witnessed {
+                group.fetch_log(&mut devices[witness_index]);
+            }
+        }
+        group.entries.truncate(1);
+        for index in [witness_index, 0] {
+            let device = &mut devices[index];
+            device.open_history().truncate_group_log(id, 1).unwrap();
+            group.fetch_log(device);
+            while let Some(action) = device.open_history().list_lost_change_actions(id).unwrap().into_iter().next() {
+                let (key, author) = group.get_author(device);
+                let change = device.open_history().prepare_lost_change(id, author, action).unwrap();
+                group.entries.push(change.sign(|text| key.sign(text).to_bytes()));
+                group.fetch_log(device);
+            }
+        }
+        let members = devices[0].open_history().list_members(id).unwrap();
+        members.iter().any(|member| member.account_id == devices[1].account_id())
+    }
+
+    #[test]
+    #[should_panic(expected = "the account has left")]
+    fn lost_add_binds_although_the_added_account_has_only_its_earlier_removal() {
+        assert!(is_member_after_lost_add(1, true));
+        assert!(is_member_after_lost_add(1, false), "the account has left");
+    }
+
+    #[test]
+    #[should_panic(expected = "the repeated removal has overridden the add")]
+    fn lost_add_binds_although_another_member_has_only_the_earlier_removal() {
+        assert!(is_member_after_lost_add(2, true));
+        assert!(is_member_after_lost_add(2, false), "the repeated removal has overridden the add");
+    }
+
+    #[test]
+    #[should_panic(expected = "the creator still awaits state")]
+    fn gap_ends_if_only_three_accounts_together_cover_all_versions() {
+        let (mut devices, mut group) = Group::create::<3>(1);
+        let id = group.id;
+        group.has_gap = true;
+        for index in 0..3 {
+            for change in [build_add(&devices[(index + 1) % 3]), build_removal(&devices[index])] {
+                group.change_members(&mut devices[index], change, 10);
+            }
+        }
+        devices.iter_mut().for_each(|device| group.fetch_log(device));
+
+        let version = devices[0].open_history().find_awaited_state_version(id).unwrap().unwrap();
+        let [creator, suppliers @ ..] = &mut devices;
+        for supplier in suppliers {
+            if let Some(summary) = supplier.open_history().summarize_state(id, creator.account_id(), version).unwrap() {
+                assert!(summary.registers.is_empty());
+                creator.open_history().verify_state(id, supplier.account_id(), version, summary).unwrap();
+            }
+        }
+        assert!(!get_summary(creator, id).has_gap, "the creator still awaits state");
+    }
 
     #[test]
     #[should_panic(expected = "the delete omits")]
