@@ -2,16 +2,19 @@
 
 mod blocked_reads;
 mod forwarding_stalls;
+mod known_issues;
+mod splits;
 mod withdrawal;
 
 use rayon::prelude::*;
 use ruvo_controller::CONTROLLER_SHARD_ID;
-use ruvo_node::{Node, RecoveryAdvisor, RecoveryWait, ShardStatus};
+use ruvo_node::{Node, NodeOptions, RecoveryAdvisor, RecoveryWait, ShardStatus};
 use ruvo_protocol::{FEATURE_VERSION, MIN_FEATURE_VERSION, NodeId};
 use ruvo_replication::{ReplicaCondition, is_recovered_epoch};
 
 use super::*;
-use crate::devices::Activity;
+use crate::availability::{Outage, Scope};
+use crate::devices::{Activity, Delivery};
 use crate::faults::Fault;
 use crate::operator::Change;
 use crate::scenario::Severity;
@@ -19,6 +22,14 @@ use crate::scenario::lower_feature_version;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Supplies a scenario and the latency bounds of one machine's fault. Each test injects its own.
+const MACHINE_OUTAGE: Outage = Outage {
+    fault: Fault::SlowDisk,
+    scope: Scope::Machine,
+    node_count: 3,
+    idle_time: Duration::from_secs(5),
+    duration: Duration::from_secs(20),
+};
 
 /// Draws a scenario whose operator replaces the nodes 0 to 2 by 3 to 5.
 fn draw_replacement(random: &mut Random) -> Scenario {
@@ -32,6 +43,30 @@ fn draw_replacement(random: &mut Random) -> Scenario {
 }
 
 impl Simulation {
+    /// Returns three idle nodes with default settings whose devices are logged in.
+    fn start_three_nodes(
+        seed: u64,
+        adjust_scenario: impl FnOnce(&mut Scenario),
+        adjust_options: impl Fn(&mut NodeOptions),
+    ) -> Self {
+        let mut simulation = Self::new(seed, |random| {
+            let mut scenario = MACHINE_OUTAGE.draw_scenario(random);
+            adjust_scenario(&mut scenario);
+            scenario
+        });
+        simulation.cluster.hosts.iter_mut().for_each(|host| adjust_options(&mut host.config.options));
+        simulation.run_for(MACHINE_OUTAGE.idle_time);
+        simulation.wait_until(|it| it.cluster.find_busy_node().or(it.devices.find_busy_device()).is_none());
+        simulation
+    }
+
+    /// Ends the workload, and returns all deliveries once they are checked.
+    fn finish_traffic(&mut self) -> Vec<Delivery> {
+        self.devices.stop_workload(&mut self.cluster, &mut self.scheduler).unwrap();
+        self.check_deliveries().unwrap();
+        self.devices.list_deliveries(|_| true)
+    }
+
     fn list_nodes(&self) -> impl Iterator<Item = &Node> {
         self.cluster.hosts.iter().flat_map(|host| &host.process).map(|process| &process.node)
     }
