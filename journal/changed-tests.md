@@ -845,3 +845,26 @@ A model that wrote none of the changes read them. It found no deleted or ignored
 | `restore_refuses_a_used_disk_and_a_damaged_or_foreign_backup` (190ea9d0) | The error must also name the file | Stricter |
 | `a_backup_from_before_the_split_restores_the_whole_range_only_if_forced`, `assert_fork_needs_a_selection`, `backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged`, `start_sized_traffic`, `readings_count_although_the_map_lacks_…` | Setup moved to a shared function | As strict: same steps, timeouts and assertions |
 | Replication simulator's `Network.earlier_releases`; `state_range` in fixtures; `open::Access` in store tests; `pub` helpers | New option that is empty by default, new field, renamed argument | As strict |
+
+## Review of the changes from 3954f13c to 594a867f
+
+A model that wrote none of the changes read them, and ran none of the changed tests. No test was restored.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Device oracle: removals and adds from before an import (99a94ecf) | Excused only across a restore of the relay, no longer after any new store or loss | Stricter |
+| Device oracle: `delivery_order`, and the wait for a group's shard | A gap excuses only after a fault; an import only if a requested log is down | Stricter. Any earlier outage or restore of the relay counts as such a fault |
+| Device oracle: `lacks_evidence_for_import`, and the code `restored_upload` | A member's operation may fail in an imported group | **New exemption,** for the changed rule. It needs a gap at the failure. After a restore of the relay it has no end |
+| Device oracle: `false_gap`; monitor: withdrawn failures | A damaged header of `OpenDirect` excuses a private gap. A failure can be withdrawn after a restore of the relay | **Two new exemptions,** both narrow. The first also covers an opening that accepts nothing. The second also makes that operation's failure no longer binding |
+| Device simulator: seed 1 of the imports; wrong clocks | An expected failure passes; any device's clock can be wrong | Stricter |
+| Promise check (006cbdc1) | An expired message may look deleted while the device's own edit is pending. `UnknownMessage` is accepted in two groups only | **New exemption,** with three negative tests, and not for a final view. Otherwise stricter |
+| Relay simulator | Four allowances for version 1 are gone, and a refused peer fails a seed | Stricter. No seed starts at version 2 any more |
+| Two tests in `full_disk.rs` | Version 3 instead of 2 | **Weaker.** Their checkpoints are compact, and no longer wait for trims. That code remains, with unit tests in `reclamations.rs` and six reclamations in 200 seeds, but no test that it frees a real disk |
+| Tests that 5c034ec9, 2402051c and 4101137e deleted or rewrote | Their mechanisms are gone | As strict for what remains. The two expected failures of a rollback at version 1 did not become passing tests; the simulator's seeds at that version check the promise |
+| `standby.rs` | A report precedes a takeover, and a move swaps the connections | As strict, for the changed rule: the times are exact, and the former behavior has its own cases |
+| `drop_packets_makes_a_node_unreachable_without_an_error` | No standby connections | Same assertions, **narrower workload.** Only the test of a zone drops packets with the default |
+| `assert_revocation_is_refused` | Calls of 12 s, repeated after a timeout, instead of one of 120 s | The result must still be `OnlyCopy`. **Slightly weaker:** a single timeout passes, and the wait for another device is 3 s instead of 30 |
+| `pruning_frees_disk_space_…` | A `flush` precedes the measurement | As strict, for the changed rule. `only_copies.rs` asserts that an only device erases at once |
+| The pacing of backlog pages | An exact interval became `deadline > now` | As strict with the three new tests of `BacklogPacer`, which bound the utilization and the queue |
+| `conflicts.rs` (bba66687) | A wait in the setup | As strict |
+| 8bab7ecf | A new test | It changes none |

@@ -34,6 +34,8 @@ A disk cannot show that it is old. For each bug, two runs that need different re
 | A recovery from an outdated replica, or a salvage, reverts suspensions and deletions | Review | Not attempted. Only `restore` reads the [workstation's record](account-changes-after-a-restore.md), and no node can | `deletion_outlasts_a_recovery_from_a_replica_that_lacks_it` |
 | `check-restart` approves a second node after a silent one that it had approved returns | Review | Not attempted. Only the approved node holds its reservation, and one that is silent holds none | `approval_of_a_silent_node_outlasts_its_return` |
 | A disk that fills in the moment before the store creates its next journal ends the node | Review | Attempted: [a probe](flush-without-space.md#the-next-journal) covers only a lasting lack of space, since fjall's worker creates the file | `commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` |
+| A disk below the threshold for shedding delays a send by one read of a record | Seeds | A lower threshold would evict a node that merely has an older disk. 7 of 240 simulated [slow disks](slow-machines.md#slow-disks) miss the latency bound | `disk_below_the_threshold_for_shedding_delays_no_delivery` |
+| A forced recovery waits 330 s for the ticket of a dead holder | Seeds | [Intended](availability-targets.md#seeds-that-fail-on-liveness): an earlier recovery could lose acknowledged data | `forced_recovery_completes_although_the_holder_of_a_ticket_is_dead` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
 
@@ -55,7 +57,6 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A partition hides the [withdrawal of a request to stop](stop-notices.md), so a node needs a restart | Review | It equals a partition from a history that still runs |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if 0.2.0 first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
-| A disk below the threshold for shedding delays a send by one read of a record | Seeds | 7 of 240 simulated slow disks miss the latency bound ([slow-machines.md](slow-machines.md#slow-disks)) |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
 | If a copy has split once and the other history twice, `status` names only one child, and omits a valid `--keep parent` | Tester | Found after the last fixes; not attempted |
@@ -73,7 +74,7 @@ No expected-failure test was written for these either. Most are latencies, which
 | A node that gets a tenth of a core in short slices stays saturated | [known-issues.md](../docs/known-issues.md#latency) |
 | Devices move although all nodes slow down together | [known-issues.md](../docs/known-issues.md#latency) |
 | A silent path to the primary node delays an active device for 8 s | [architecture.md](../docs/architecture.md#standby-connections) |
-| A slow disk or a shutdown's ticket delays 1 in 2,000 simulated histories | [known-issues.md](../docs/known-issues.md#latency) |
+| A learner whose slow disk was repaired takes more than 25 s to be promoted. Only a seed shows it: a scripted one took at most 14 s | [availability-targets](availability-targets.md#seeds-that-fail-on-liveness) |
 | Overload, or a backlog above its budget, refuses sends despite a majority | [load.md](../docs/load.md#admission), [architecture.md](../docs/architecture.md#backlogs) |
 | Before `finalize-upgrade`, the copies of group messages cause refusals on small disks | [group-copies-filled-disks](group-copies-filled-disks.md) |
 | A disk's incarnation from a wrong clock, or a reused node ID, stops a node | [known-issues.md](../docs/known-issues.md#outages) |
