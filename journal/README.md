@@ -46,7 +46,7 @@ Each file records a problem, the options that were tried with their numbers, and
   [relay-code-review](relay-code-review.md), [storage-code-review](storage-code-review.md), [recovery-review](recovery-review.md),
   [independent-promise-check](independent-promise-check.md), [final-promise-check](final-promise-check.md), [new-user-trial](new-user-trial.md),
   [seed-scans](seed-scans.md), [changed-tests](changed-tests.md), [device-oracle-exemptions](device-oracle-exemptions.md),
-  [stricter-durability-checks](stricter-durability-checks.md)
+  [stricter-durability-checks](stricter-durability-checks.md), [reproductions-after-the-redesigns](reproductions-after-the-redesigns.md)
 - **Targets beside their measured values:** [availability-targets](availability-targets.md), [browser-targets](browser-targets.md),
   [device-growth-targets](device-growth-targets.md), [feature-targets](feature-targets.md), [group-targets](group-targets.md), [load-targets](load-targets.md),
   [storage-targets](storage-targets.md)
