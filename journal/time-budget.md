@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-The [last section](#the-peak-with-its-faults-and-the-regional-outage) has the newest run, and [thousand-machines.md](thousand-machines.md) the one with 996 nodes.
+The [last section](#the-final-design) has the newest runs, and [thousand-machines.md](thousand-machines.md) the one with 996 nodes.
 
 Commit 9b613f5, one run.
 
@@ -165,7 +165,7 @@ One machine has too few cores for that rate, and its nodes do not fail or slow d
 them, a second's p99 is mostly 260 to 480 ms. A silent machine's devices have a p99 within the target of 3 s, although one delivery took 21 s. The power loss and the zone's return miss their targets.
 
 **Method.** 8dfd249f without LTO, default settings, `workloads/peak-faults.toml --scale 75`, one run on 75 relay and 69 generator machines. There was no violation in 609 M envelopes.
-It held 580 cores for 16 minutes. [The manual](../docs/scaling.md#the-peak-on-75-machines) has each step and fault.
+It held 580 cores for 16 minutes.
 
 | At 150,000/s | Measured | Limit | Target |
 |---|---|---|---|
@@ -212,14 +212,99 @@ The backlogs were fresh, since only a local cluster can age them.
 
 # The episodes of the peak
 
-**Question.** With the retry timeout of 4 s, what starts each episode of the tail on 75 machines: a relay node, a generator's machine or a link? Does shedding, or the commit interval, change it?
+**Question.** With the retry timeout of 4 s, what starts each episode of the tail on 75 machines: a relay node, a generator's machine or a link? Does shedding change it?
 One machine has too few cores for that rate, and its nodes are not slow independently of each other.
+
+**Answer.** Relay nodes that lose CPU time to their host, and then their neighbors. The median generator had the p99 of all, so the generators do not set it. Shedding is essential, and not sufficient.
+
+**Method.** 75 relay and 70 generator machines with four cores, one run per row on the same machines, in this order. A script sampled each machine's counters, metrics and socket queues every second.
+A *slow second* is one in which a relay machine's host withholds over 1.5 cores. No run had a violation.
+
+| At 150,000/s | Slow seconds | Probe p50, p99, ms | Delivery p50, p99, ms | Refusals | Relay CPU, µs |
+|---|---|---|---|---|---|
+| 223e9c0f without LTO, 180 s | 7% | 61, 449 | 183, 6,980 | 6,591 | 429 |
+| Thin LTO, and devices that keep their connections under congestion, 90 s | 10% | 54, 280 | 138, 1,417 | 79 | 351 |
+| The same with `sheds_for_delay = false` | 9% | 62, 836 | 155, 38,273 | 170,480 | 374 |
+| With shedding, a wider admission window, and degraded nodes that keep more | 21% | 113, 1,705 | 305, 28,443 | 90,845 | 386 |
+
+The hosts became much slower before the last row, so it does not rank its changes. The second row has two changes, which I did not separate. I did not try other commit intervals, since peers cause only a quarter of the writes.
+
+**The cascade.** A node shares full replicas with four peers, so each shard that it gives up lands whole on one of them. In the first row, 14% of the nodes led nothing at a typical moment.
+
+| Shards that a node leads | 2 | 3 | 4 | 5 or 6 |
+|---|---|---|---|---|
+| Seconds in which over 500 of its sends queued | 3% | 7% | 18% | 30% |
+| The same while it lost 1 to 1.5 cores | 9% | 25% | 48% | Too few |
+
+Such a node had no peer to shed to, and even gained devices while its sends waited 10 to 25 s. It accepted a third of them, because its admission window shrank with its rate, while other shards' forwards continued.
+Log-only voters took up to 15 of the 35 MB/s that it sent, and its packets rose by half. [slow-machines.md](slow-machines.md) has the remedies.
+More shards per node would not spread the load further: the placement gives six of them the same four peers.
+
+**The regional outage, with aged backlogs and enough disk space** (223e9c0f without LTO, 70,000 checkpoints per node). The stall of 38 s is gone, so the full disks probably caused it. The drain still took 44, 62 and 71 s for half, 90% and all:
+a node sent a constant 14 MB/s of backlog, also with 1.4 idle cores, while its merges read about 50 MB/s of runs that were about to be trimmed. Connected devices' acknowledgements had a p99 of 16 s after the return.
 
 # A zone's return, on a small cluster
 
 **Question.** Do connected devices keep their latency at a zone's return if the accumulated sends yield, and does the new pacing drain the backlogs sooner? The same load per node on 12 relay machines answers that.
 One shared machine cannot, because the cut-off generators and the returning nodes take the CPU time of the surviving nodes.
 
+**Answer.** Half, 90% and all of the backlogs drained in 13, 22 and 33 s, and in a second run in 12, 16 and 21 s. A machine sent up to 245 MB/s. [sends-after-an-outage.md](sends-after-an-outage.md) has the latencies.
+I was wrong that this size answers the question: with 24 machines to reach instead of 145, a relay machine has much more room.
+
 # The final design
 
 **Question.** With the new admission, shedding and pacing, which targets of the peak, its faults and the regional outage do 75 machines meet? One machine has too few cores for that rate.
+
+**Answer.** The rate, the packets and every promise. **No latency target.** These hosts withheld more than in any earlier run of the whole workload: 0.7 cores of each relay machine on average, and 15% were slow seconds.
+
+**Method.** 481c946a with thin LTO, one run each of `workloads/peak-faults.toml` without its ramp and of `workloads/regional-outage.toml`, on the same 75 and 70 machines. The peak had the peer thread, which was the default then and
+[adds 5 to 8% of CPU time](event-loop-offloading.md). Both had the [later turns](sends-after-an-outage.md) that were reverted afterwards. They held 584 cores for 22 minutes.
+
+| | Measured | Limit | Target |
+|---|---|---|---|
+| Peak: delivery p50, p99, p99.9, ms | 186, 1,958, 9,175 | The probe's 75, 438, 2,677 | A p99 of 876 |
+| Refusals; slowest send | 2,974; 28 s | | 0; 3 s |
+| Relay CPU per operation, µs | 374 | 90 | 300 |
+| Packets per operation: relays + devices | 10.0 + 7.7 | 13 | 18: **met** |
+| A silent machine: its devices' p99 in the first 20 s | Up to 8.5 s, and 3 s after 12 s | | 3 s |
+| A power loss: recovery | A p99 of 23 s after 45 s, when the traffic ended | | 10 s |
+| Outage: the last backlog drains | 77 s | 10: 64 GB at 83 MB/s per machine | 20 s |
+| Outage: connected devices' acknowledgement p99 before, during and after it | 0.7, 1.3, 43 s | The probe's 225 ms before it | 250 ms |
+
+The CPU time is 156 µs on the event loop, 60 in the peer thread, 99 in the I/O threads, 25 in the threads that apply, 15 for the WAL and 17 for the store.
+
+| At the peak, in cores of 4 | Median | 90% | Highest | The slowest machine |
+|---|---|---|---|---|
+| Relay process | 0.74 | 0.87 | 0.97 | 0.61 |
+| Sending and receiving outside it, mostly tunnels | 1.39 | 1.55 | 1.70 | 0.25 |
+| Idle while waiting for the disk | 0.15 | 0.18 | 0.21 | 0.16 |
+| Idle otherwise | 1.13 | 1.56 | 1.80 | 0.44 |
+| Withheld by the host | 0.50 | 1.44 | 2.55 | 2.55 |
+| Event loop: running; waiting for a core | 0.31; 0.24 | 0.36; 0.30 | 0.40; 0.36 | 0.26; 0.25 |
+
+| Stage at the peak, ms | p50 | p99 | Slowest |
+|---|---|---|---|
+| Home commit | 59 | 1,311 | 46,137 |
+| Forward, destination's commit and answer | 139 | 1,442 | 23,069 |
+| Of each commit: replication | 51 | 426 | 15,729 |
+| Round, with its writes | 0.3 | 13 | 410 |
+
+| Phase, s | Half | 90% | Last |
+|---|---|---|---|
+| Generators create accounts | 23 | 26 | 30 |
+| Generators age 158 M envelopes, over 22,000 checkpoints per node | 109 | 122 | 135 |
+| Generators log in | 22 | 26 | 44 |
+| 525 devices drain 300,000 envelopes each | 34 | 61 | 77 |
+| Generators drain all mailboxes | 18 | 21 | 26 |
+
+Before the peak, the last generator took 181 s to log in. It probably waited for a standby connection that a node near its limit of sockets refused, and that wait is now limited to 10 s.
+
+**Why the last ones were last: slower machines.** The refusals fell into the first 30 s, while the cluster still adapted to a rate that had jumped from 0. The median second had a p99 of 1.2 s, and the best 0.5 s.
+The machine that lost 2.5 cores shared its shards with one that lost 1.4, and their third full replica was among the four that lost power. Two slow machines thus had to lead those shards.
+
+## What stands in the way
+
+- **Room.** A machine needs 2.1 of its 4 cores at the peak, two thirds of that for its tunnel. One that loses over 1.5 cores is at or above its capacity, and a seventh of them did.
+- **Load moves only among the three full replicas of a shard.** When two of them are slow, an idle machine elsewhere cannot help within seconds.
+- **A zone's return doubles the surviving nodes' work.** They accepted 2,600 sends/s instead of 1,000, beside sending the backlogs and a minute of log, while the returning nodes accepted under 600 for 24 s. Up to 23 nodes were degraded, and their moves added logins.
+- **Forwards are not admitted,** so an overloaded node's own devices bear its whole shortage.
