@@ -7,7 +7,7 @@ No more than 500 machines were available. So the question went to 498 machines w
 half as many machines need fewer tunnels, so this is an easier test.
 
 **Answer.** They acknowledge the full rate without a refusal, at a p99 of 406 ms. The limit of 250 ms holds at 100,000. The check is complete, with no violation in 711 M envelopes.
-**The tail probably comes from the tenth of the machines that are saturated, the worst of them because their host withholds CPU time.** [The manual](../docs/scaling.md#4-m-accounts-on-996-nodes) has the figures of each step and fault.
+**The tail probably comes from the tenth of the machines that are saturated, the worst of them because their host withholds CPU time.** That run needed `sheds_for_delay = false` and a commit interval of 32 ms. [The last section](#the-final-design) has the newest one.
 
 ## Where the time went
 
@@ -104,6 +104,44 @@ Only the interval matters for the CPU time. The p99 does not rank these rows: at
 **Question.** Now that a node moves devices only as fast as their traffic justifies, does shedding settle on one-core machines with colocated devices? 45 machines with the grid answer that,
 and one machine cannot, since its nodes do not lose CPU time independently.
 
+**Answer.** Yes, with 51cb5df9: at most 6 nodes were degraded. The p99 at 50, 100 and 150 operations/s per machine was 91, 169 and 142 ms, beside a probe of 41 ms. A second run had 206 and 365 ms at the last two rates.
+It then had the faults at the full rate, with no violation and no refusal. The other machines' acknowledgements had a p99 of 336 ms in the power loss, 432 ms in the partition, and 12 s in the minute after it, when the
+machines were 95% busy. The backlogs took 160 s. So the large run kept its faults at a fifth of the rate.
+
 # The final design
 
 **Question.** Do 1,000 cores carry 150,000 operations/s within 250 ms at default settings, without the sends of 35 s and the stall of 12 s? The number of peers that a node meets grows with the cluster.
+
+1,000 machines were refused again, so the question went to 498 with two cores.
+
+**Answer.** Default settings now hold the rate without a refusal, at a p99 of 434 ms. The longest stall is 2.1 s, and the check is complete, with no violation in 680 M envelopes.
+**The target of 250 ms is missed, and sends of 26 to 28 s remain.** I did not find their cause. [The manual](../docs/scaling.md#4-m-accounts-on-996-nodes) has each step and fault.
+
+**Method.** 481c946a with thin LTO, one run, which held 1,004 cores for 19 minutes. My schedule healed the partition after 110 s instead of 60, when the traffic had ended.
+
+| At 150,000/s, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Delivery | 87 | 434 | 995 |
+| **Limit:** the probe, which has one hop where the grid has two | 23 | 119 | 261 |
+| Of an acknowledgement: home commit | 29 | 205 | 475 |
+| Of an acknowledgement: forward, destination's commit and answer | 82 | 442 | 688 |
+
+| In cores of 2 | Median | 90% | Highest | The slowest node's machine |
+|---|---|---|---|---|
+| One of the two relay processes | 0.23 | 0.25 | 0.29 | 0.16 |
+| The other, two generators, the tunnel and the kernel | 1.09 | 1.23 | 1.34 | 0.65 |
+| Idle while waiting for the disk | 0.03 | 0.05 | 0.11 | 0.03 |
+| Idle otherwise | 0.33 | 0.58 | 0.85 | 0.08 |
+| Withheld by the host | 0.28 | 0.68 | 1.29 | 1.08 |
+| One event loop: running; waiting for a core | 0.20; 0.48 | 0.23; 0.61 | 0.26; 0.73 | 0.14; 0.61 |
+
+| Phase, s | Half | 90% | Last |
+|---|---|---|---|
+| Generators create 4 M accounts | 24 | 34 | 69 |
+| Generators log in 6 M devices, with standbys | 34 | 42 | 67 |
+| Generators preload 600 M envelopes | 50 | 60 | 82 |
+| 2,000 devices drain 300,000 envelopes each; a third start up to 57 s late | 16 | 88 | 134 |
+| Generators drain 10 M mailboxes | 21 | 29 | 67 |
+
+**What stands in the way: the machines are full.** They are 81% busy, and the relays have under a quarter of their cores. An event loop waits for a core more than twice as long as it runs.
+The hosts withheld twice as much as in the earlier run, and the probe's p99 rose from 71 to 119 ms. An operation took 1,486 µs of relay CPU, 0.76 syncs and 17.6 packets.
