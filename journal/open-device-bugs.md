@@ -64,6 +64,8 @@ The bugs of holds [went with them](deleting-holds.md). Those that name voiding, 
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
 | The damaged header of a failed write of state is a lasting gap | The simulator | [Its no-op has no second copy](group-targets.md#open). Not attempted | No device can know that the lost header was a no-op. Seed 810018466 shows it |
+| A lost leaving is never given back, so an account's two devices disagree without a gap in the group | The simulator | Inferred from the trace and the code. The restore loses the creation, and the link of the device that signed it. Only a3d0 has the leaving, and it connects first. The relay must refuse the creation, so `handle_repair` sets `is_unrepairable` and ends the fetch, which it does not log. Others later give back entries 1 and 2. `store_head` fetches nothing for a head that the stored log contains, so entry 3 is never offered. The block probably only hides the group. A fix could fetch at any new head of an unrepairable log | Found too late. Seed 810028222 at a3389665 shows it |
+| An added account keeps a false gap after its add is refused and later given back | The simulator | Inferred. The restore loses the add, and the link of the device that signed it. The trace confirms that the relay refuses the add from both devices of the added account. They move it to a branch, and `truncate_group_log` recomputes `marker_version` without it. When the same entry returns to the log, `replace_group_log` does not resolve the marker again, and the adder, which has its marker, writes no other. The seed also damages the header of a write of state on the adding device, which is not ruled out | Found too late. Seed 810025317 at a3389665 shows it |
 
 No expected-failure test was written for these either:
 

@@ -51,7 +51,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A restore repeats the account changes of a test cluster that had the original's addresses | Review | Its commands [equal the original's](account-changes-after-a-restore.md#a-move-or-a-test), so there is no result to assert |
 | A node that was not restored serves a suspended account until a restored one reaches it | Review | It cannot know of the change before that message |
 | On a disk that another program has filled, trims may free nothing; on one that is too small, a snapshot is repeated | Review | No test was written. The first depends on the moment at which the disk fills, and the second has no space for any right result |
-| Forked maps are merged case by case | Seeds | No fault is known: no seed fails on this code ([seed-scans.md](seed-scans.md)) |
+| Forked maps are merged case by case | Seeds | The [scans](seed-scans.md) showed no fault in this code, but [seed 810027772](#two-histories-of-the-controller-wait-for-each-other) may be one |
 | An [image of a lost history](image-of-a-lost-history.md#cost-and-limits) wins by its term, if the rollback had no reboot or also set the clocks back | Seeds | Nothing then orders the two histories, so there is no result to assert |
 | A replaced machine that returns with an empty disk takes over from its replacement | Tester | It [equals an intended replacement](fence-by-claims.md#what-remains), so there is no result to assert |
 | A partition hides the [withdrawal of a request to stop](stop-notices.md), so a node needs a restart | Review | It equals a partition from a history that still runs |
@@ -62,6 +62,8 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | If a copy has split once and the other history twice, `status` names only one child, and omits a valid `--keep parent` | Tester | Found after the last fixes; not attempted |
 | A merged `salvage` counts two directories of one node as two disks | Review | Not reproduced or attempted |
 | A backup that is taken from a test cluster's directory while a node is down repeats the test's deletions, as suspensions | Tester | Found after the last fixes. A silent node [may have waiting changes](account-changes-of-other-backups.md), so that backup marks none |
+| A lost replica of the controller waits for a node with another history, and the remedy of `status` does not end that | Seeds | Found too late. [Seed 810027772](#two-histories-of-the-controller-wait-for-each-other) shows it |
+| A node with a data disk below about 450 MiB can stay low on space because of the WAL that it retains, so sends are refused | Not recorded | Seen at 260 MiB. No test was written |
 
 No expected-failure test was written for these either. Most are latencies, which benchmarks measure and tests do not assert.
 
@@ -92,3 +94,16 @@ No expected-failure test was written for these either. Most are latencies, which
 `disk_that_its_own_backlog_fills_recovers_when_the_other_replicas_trim_it` timed out once with 32 tests on four busy cores, and passed 24 repetitions. The disk of 256 MB became full with 26 MB
 left, its replicas were suspended 2.6 s later, and a write of 940 KiB then waited for space for good. The other two nodes served. The budget does not count a running merge's output or the next WAL
 segment, and a merge's commit queues behind a waiting checkpoint. Neither cause is confirmed. [Both, and a third](storage-targets.md#a-node-that-fills-its-own-disk), have since been fixed.
+
+## Two histories of the controller wait for each other
+
+Seed 810027772 at a3389665 fails on liveness. The trace confirms this sequence:
+
+1. After a rollback of all disks, the controller recovers in a new epoch, and moves to nodes 0, 7 and 5.
+2. At 18.1 s all disks are rolled back again. The controller continues from before that epoch, and moves to nodes 6, 1 and 2.
+3. At 22.7 s node 5 is removed, and node 7 starts with the lost history. Nodes 0 and 5 create empty replicas for its configuration.
+4. Node 7 is reverted, and from 23.5 s refuses all other nodes as recovered from a stale state. The empty replica of node 0 waits for node 7, and that of node 7 for node 0. Neither node is ready. Node 6 still leads the controller.
+5. `status` gives `SilentNodes` with node 5 and no stopped node nine times, and never names `discard-history` for node 7. Following it changes nothing.
+
+Inferred: the silent node 5 takes precedence over the conflict between node 7 and the nodes that answer. Undiagnosed: why node 7 still lists node 5 after that node has stopped, and why node 0
+keeps a replica that it reports as unlisted. Discarding the history of node 7 was not tried.
