@@ -4,7 +4,7 @@ Each file records a problem, the options that were tried with their numbers, and
 
 ## Design decisions
 
-- **Speed of the main job:** [hot-path](hot-path.md), [adaptive-batching](adaptive-batching.md), [commit-interval](commit-interval.md), [commit-slots](commit-slots.md),
+- **Speed of the main job:** [hot-path](hot-path.md), [cpu-floor](cpu-floor.md), [adaptive-batching](adaptive-batching.md), [commit-interval](commit-interval.md), [commit-slots](commit-slots.md),
   [resident-accounts](resident-accounts.md), [round-latency](round-latency.md), [sparse-traffic](sparse-traffic.md), [relay-memory](relay-memory.md),
   [login-cost](login-cost.md), [threads](threads.md), [event-loop-offloading](event-loop-offloading.md), [million-connections](million-connections.md),
   [short-logins](short-logins.md), [node-structure](node-structure.md), [send-protocol](send-protocol.md), [cost-per-operation](cost-per-operation.md)

@@ -44,3 +44,14 @@ Only the third round is a fair comparison: **16% more capacity, and 20% more per
 
 This machine's profile shows the AVX versions of `memmove` and AES-GCM, and not the AVX-512 ones of the machines on which
 the changes were developed, so it is another processor model than those.
+
+## Version 0.3.0 against ef1c5a8
+
+`reference.toml` on 6 nodes and 6 cores of an otherwise idle machine, alternately, each with its own benchmark code. Runs had 5 s of warm-up and 20 s of traffic. None had a violation.
+
+| Commit | Capacity, operations/s | Per CPU-second |
+|---|---|---|
+| ef1c5a8 | 8,980; 7,514; 8,977 | 1,964; 1,702; 1,938 |
+| 3954f13c | 27,019; a search that a timeout of 420 s ended while it tested 32,488; 29,906 | 5,435; none; 5,839 |
+
+[cpu-floor.md](cpu-floor.md#the-targets) has the later builds.

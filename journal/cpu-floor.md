@@ -61,14 +61,27 @@ at once reuses one hot allocation, and keeps about 150 bytes. The store's thread
 
 ### Build profiles
 
-The profile-guided build was trained on other sizes and rates than the measured ones. Two thirds of its gain are in the event loop's own code: 244 µs instead of 357 in Sparse.
+**Fat LTO is a trade-off.** `cargo build --release` takes 665 s instead of 211 on 32 idle cores. On the EPYC, `reference.toml` shows no gain from it: 164; 179; 167 µs at 30,000 operations/s, against 172; 167; 165
+half an hour earlier. `peer.toml` at 90,000 took 83; 81 µs against 86; 86; 86. Neither pair alternated. Thin LTO with one codegen unit has most of the gain in Sparse, and is probably the better choice. Its build time was not measured.
 
-`cargo build --release` cannot have it. A profile matches only the symbols of one compiler version and one set of features, so a committed one would lose its effect without a message.
-`release/optimize` therefore builds twice. `release/build` calls it if `LLVM_PROFDATA` is set. It is not the default, and CI only lints it: it needs that tool, doubles the build, and two builds from it are not identical.
+**Profile-guided optimization gains the most, and users do not get it.** It was measured on a program that has only the relay, trained on other sizes and rates. The event loop's own code took 244 µs instead of 357 in Sparse.
+A profile matches only the symbols of one compiler version and one set of features, so a committed one would lose its effect without a message. A script that builds twice failed: the benchmark kills its nodes, so it used
+LLVM's continuous mode (`%c`, with `-runtime-counter-relocation`), and `llvm-profdata` rejected the files as truncated. Value profiles may be the cause. The measured program wrote its profile from a thread instead.
 
 ### Delayed writes
 
-@DELAY@
+On `peer.toml`, writes to devices are a third of the relay's CPU time, and a device gets dozens of envelopes a second. In commit 270a916e, the third of three close envelopes waited for others, for the part of
+`max_commit_interval` that the rate had made unnecessary: about 15 ms. The next commit removes that. Three alternating runs on 16 cores of the EPYC, which the generators shared:
+
+| | Immediate | Delayed |
+|---|---|---|
+| Writes per operation | 3.36; 3.36; 3.20 | 2.86; 2.77; 2.79 |
+| µs per operation on the I/O threads; on the loop | 40.2; 17.2 | 36.7; 18.3 |
+| p99 at 70,000 operations/s, ms | 26; 31; 32 | 34; 34; 33 |
+| At 90,000 | 37; 43; 46 | 39; 53; 43 |
+| At 110,000 | 103; 75; 151 | 74; 98; 72 |
+
+I expected 14% of the CPU time, and got about 2% and no capacity. A write to a busy socket is probably cheap, since its memory is cached, and long rounds already merge writes.
 
 ## What failed, and wrong guesses
 
@@ -93,4 +106,27 @@ The first four were switched at random every 100 ms within two dense runs, with 
 
 ## The targets
 
-@TARGETS@
+No run had a violation. *EPYC* is 841e7406 against 9b613f5, alternately, on an otherwise idle 32-core machine. *Xeon* is 86a5632f without LTO, on six cores of a machine whose others were overloaded.
+
+| Measure | Target | 9b613f5 | Now | Met | Machine |
+|---|---|---|---|---|---|
+| `reference.toml` on 6 cores: highest step of 9 s within 50 ms | 1.5 times | Below 24,000; 27,000; 24,000 | 30,000; 27,000; 27,000 | **No: about 1.1** | EPYC |
+| The same with thin LTO, half an hour earlier, in steps of 7 s, with the delayed writes | | 26,000; 30,000; 26,000 | 30,000; 34,000; 30,000 | **No: 1.15** | EPYC |
+| CPU per operation at 30,000, µs | 117 | 182; 189; 190 | 164; 179; 167 | **No** | EPYC |
+| `large-population.toml` on 3 cores: highest step of 12 s | 3 times | Below 2,500; 2,500; below 2,500 | 22,000, the last step; 18,000. A third run exceeded its time limit while draining | Yes: 7 times | Xeon |
+| CPU per operation with 160,000 accounts against 16,000, at 9,000/s and 30,000 connections | 1.25 times | Not repeated | 151; 163 µs against 208; 198: 0.77 | Yes, but the small population has four times the writes | Xeon |
+| `cold-disk.toml`, 800,000 accounts: p99 | 50 ms | Not repeated | 42 ms at 919 operations/s, with no read on the event loop. One run | Yes | Xeon |
+| `sparse.toml` on 30 nodes: CPU per operation, µs | Half | 2,924; 2,755; 2,725 | 1,285; 1,408; 1,340: 0.44 to 0.51, with five voters instead of three | By the medians: 0.49 | EPYC |
+| Its p99, ms | 50 | 8; 7; 7 | 38; 38; 40 | Yes | EPYC |
+| Peak RSS with 160,000 accounts, MiB | 1,113 | 323; 333; 332 | 614; 643 | Yes | Xeon |
+| With 800,000 | 1,192 | | 851 | Yes | Xeon |
+
+With the 30 nodes of `sparse.toml` on five cores of the Xeon, the ratio was only 0.83 and 0.57, at a p99 of 52 and 49 ms. Nodes that wait for a core batch by themselves.
+
+## What stands in the way
+
+- **`reference.toml` needs about 130 µs at 39,000 operations/s, and took 140 and 143 there** in the two runs that kept up. The p99 breaks at about 85% of the cores. Socket calls are about half of the time, for 5.4 writes that no delay combines.
+  Profile-guided optimization and everything under *Not built* would gain under a tenth more. The rest needs fewer packets, as with UDP, or followers that do not apply.
+- **`peer.toml` is no faster than in 9b613f5.** With thin LTO, both pass 90,000 operations/s and fail 110,000 in steps of 5 s, and an operation takes 86 µs instead of 77. The generators take 45% of the shared cores, so the total CPU time decides.
+  The peer and apply threads take 5 and 7 µs of it; I did not measure how much they add. Five times Valkey's rate allows about 90 µs for the relay and the generator together, which now take about 130.
+- **A node of a large cluster** was not measured again. Its profile has the shape of Sparse, where only the build profile gained more than 5%.
