@@ -45,7 +45,7 @@ its three replicas, and about 30 KB are copied for it (counted from the code). I
 | Change | Dense | Large | Sparse | Kept |
 |---|---|---|---|---|
 | Profile-guided optimization, with fat LTO and one codegen unit | 10%; 10% | | 18% | [No](#build-profiles) |
-| Fat LTO and one codegen unit | 1%; 8%; 8% | | 5%; 7%; 9% | Yes, in every release build |
+| Fat LTO and one codegen unit | 1%; 8%; 8% | | 5%; 7%; 9% | In release archives, as before |
 | Thin LTO and one codegen unit | | | 8% | No: it was measured last |
 | A checkpoint's accounts are encoded at once, and their records prefetched | 4% | 5% | | Yes |
 | `checkpoint_bytes` of 96 MiB instead of 48, and `checkpoint_distance_bytes` of 256 MiB instead of 128; after the previous row | 2% | 4% | | Yes |
@@ -61,7 +61,7 @@ at once reuses one hot allocation, and keeps about 150 bytes. The store's thread
 
 ### Build profiles
 
-**Fat LTO is a trade-off.** `cargo build --release` takes 665 s instead of 211 on 32 idle cores. On the EPYC, `reference.toml` shows no gain from it: 164; 179; 167 µs at 30,000 operations/s, against 172; 167; 165
+**Fat LTO was the `release` profile from 67dd07ab until that was reverted.** The build took 665 s instead of 211 on 32 idle cores. It remains the `distribution` profile. On the EPYC, `reference.toml` shows no gain from it: 164; 179; 167 µs at 30,000 operations/s, against 172; 167; 165
 half an hour earlier. `peer.toml` at 90,000 took 83; 81 µs against 86; 86; 86. Neither pair alternated. Thin LTO with one codegen unit has most of the gain in Sparse, and is probably the better choice. Its build time was not measured.
 
 **Profile-guided optimization gains the most, and users do not get it.** It was measured on a program that has only the relay, trained on other sizes and rates. The event loop's own code took 244 µs instead of 357 in Sparse.
@@ -106,7 +106,7 @@ The first four were switched at random every 100 ms within two dense runs, with 
 
 ## The targets
 
-No run had a violation. *EPYC* is 841e7406 against 9b613f5, alternately, on an otherwise idle 32-core machine. *Xeon* is 86a5632f without LTO, on six cores of a machine whose others were overloaded.
+No run had a violation. *EPYC* is 841e7406 with fat LTO against 9b613f5 with thin LTO, alternately, on an otherwise idle 32-core machine. *Xeon* is 86a5632f without LTO, on six cores of a machine whose others were overloaded.
 
 | Measure | Target | 9b613f5 | Now | Met | Machine |
 |---|---|---|---|---|---|
