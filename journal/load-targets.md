@@ -6,7 +6,7 @@ Commit 0e1ab5f0 without LTO, default settings, one run of each workload in `work
 | Case | Target | Measured | Met |
 |---|---|---|---|
 | Half a core, at 14,000/s | From 5 s on, twice the p99 with a dead node, and no relapse | At most 108 ms in a second, and 58 from 6 s on. The dead node had 156 ms overall. The worst second, 255 ms, was 4 s after the fault. No relapse in 21 s | Yes |
-| A tenth of 30 nodes lose 60%, at 14,000/s on 9 cores (a3389665) | 100 ms, no refusal | 287 and 131 ms, without a refusal. 3954f13c had [69 ms](#moving-slowness) | No |
+| A tenth of 30 nodes lose 60%, at 14,000/s on 9 cores (a3389665) | 100 ms, no refusal | 287, 131 and 144 ms, without a refusal. 3954f13c had [69 ms](#moving-slowness) | No |
 | A hot shard, at 13,600/s | 100 ms within 30 s | 80 ms over the first 30 s, without shedding. Then three seconds of 317 to 438 ms while the node shed 58%, and at most 44 after that | Except for those 3 s |
 | 200 large sends and 7,800 direct ones | 100 ms; 10 s | 139 ms; 3.8 s. A run of an earlier build had 130 ms; 4.1 s | The large ones only |
 | 48,000/s for 10 s | 1.5 times the wait in a FIFO queue | 17.6 s against 9.7, so 1.8 times, with 12,715 refusals. [Two runs of a3389665](#overload) had 1.4 and 1.7 times | In one run of three |
@@ -50,8 +50,9 @@ measured again. No run had a refusal or a violation.
 | a3389665 | 287 | 422 | 147 + 815; 298 + 746; 511 + 436 | 418 |
 | a3389665 | 131 | 225 | 275 + 582; 278 + 814; 316 + 659 | 405 |
 | 3954f13c | 69 | 255 | 1,138 + 311; 376 + 987; 858 + 624 | 372 |
+| a3389665 | 144 | 287 | 383 + 394; 224 + 629; 471 + 676 | 411 |
 
-**This may be a regression.** The first run had seconds of 380 ms before any fault, so the machine disturbed it. But the second also had 8 seconds above 125 ms, against at most 2 for 3954f13c, and it moved a third fewer devices
+**This is probably a regression.** The first run had seconds of 380 ms before any fault, so the machine disturbed it. But the other two of a3389665 had 9 and 8 seconds above 125 ms, against 2 in the one run of 3954f13c, and moved a third fewer devices
 at the start of each fault. The likely cause is that 92b2ac2a paces moves and delays withdrawal where devices have little traffic ([slow-machines.md](slow-machines.md)). That was not isolated.
 
 A run takes 110 s. An earlier one exceeded five minutes and left no log. That did not recur, and a build that still waited without a timeout for standby connections finished the same setup in 32 s on an overloaded machine.
