@@ -63,6 +63,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A merged `salvage` counts two directories of one node as two disks | Review | Not reproduced or attempted |
 | A backup that is taken from a test cluster's directory while a node is down repeats the test's deletions, as suspensions | Tester | Found after the last fixes. A silent node [may have waiting changes](account-changes-of-other-backups.md), so that backup marks none |
 | A lost replica of the controller waits for a node with another history, and the remedy of `status` does not end that | Seeds | Found too late. [Seed 810027772](#two-histories-of-the-controller-wait-for-each-other) shows it |
+| A round of the event loop reads the disk once | Seeds | Undiagnosed. Seed 810037380 at a3389665 shows it on node 0, 8.8 s after its restart and a blocked disk, and just after merges and an answer with an empty group log. The trace does not name the record |
 | A node with a data disk below about 450 MiB can stay low on space because of the WAL that it retains, so sends are refused | Not recorded | Seen at 260 MiB. No test was written |
 
 No expected-failure test was written for these either. Most are latencies, which benchmarks measure and tests do not assert.
