@@ -136,3 +136,18 @@ At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the l
 
 In 123072, a restored device reports its acknowledged message as failed and withdraws that in the same step, while a removal of its account is under way. It fails without these fixes too.
 In 123297, two devices of an account that has left keep a false gap after a restore of the relay. Without these fixes it has another history, which passes.
+
+## Version 0.3.0
+
+The scans drew unused seeds from 810000000 on, for each simulator in turn. These rows are of a3389665, with default options.
+
+| Simulator | Seeds | Failed | Cause |
+|---|---|---|---|
+| Relay | 20,449 | 810027772 | [Two histories of the controller wait for each other](open-relay-bugs.md#two-histories-of-the-controller-wait-for-each-other) |
+| | | 810037380 | One read of the disk in a round. Not diagnosed |
+| | | 810042974 | A panic in the receiver of a snapshot. Fixed |
+| Devices | 7,416 | 810025317, 810028222 | [Two repairs of a group's log](open-device-bugs.md) after a restore of the relay |
+| | | 810048917 | `delivery_order` across two conversations. Not diagnosed |
+
+In 810042974 the write of a file failed while the jobs of later pages were queued behind a blocked disk. The next page found no file to continue, and an assertion ended the node.
+A failed write ends it anyway. But by reading, a queued last page could have been committed before that, without the failed page's keys. The writer of pages now refuses every page after a failure.

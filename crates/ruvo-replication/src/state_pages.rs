@@ -76,6 +76,8 @@ pub(crate) struct PageWriter(Arc<Mutex<WrittenFiles>>);
 struct WrittenFiles {
     complete: BTreeMap<u64, StoredFile>,
     incomplete: BTreeMap<u64, FileWriter>,
+    /// Whether a page has failed. The jobs of later pages may already be queued, and must not complete the state without it.
+    is_poisoned: bool,
 }
 
 /// The parts of one sender's files that `writer` has, once it has written the pages so far.
@@ -252,6 +254,9 @@ impl PageWriter {
         store: &dyn Store,
     ) -> Result<WriteBatch, StorageError> {
         let mut files = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if std::mem::replace(&mut files.is_poisoned, true) {
+            return Err(StorageError::Poisoned { component: "store" });
+        }
         let mut writer = StateWriter::new(region);
         for KeyValue { key, value, file_length, file_offset, file_id, is_file_known } in pairs {
             if is_file_known {
@@ -274,6 +279,7 @@ impl PageWriter {
                 files.incomplete.insert(file_id, file);
             }
         }
+        files.is_poisoned = false;
         Ok(writer.batch)
     }
 
@@ -291,7 +297,7 @@ impl PageWriter {
 
 #[cfg(test)]
 mod tests {
-    use ruvo_storage::MemoryStore;
+    use ruvo_storage::{MemoryStore, SimulatedDisk};
 
     use super::*;
 
@@ -326,6 +332,17 @@ mod tests {
             }
             assert!(read_pages(&copy, u64::MAX) == read_pages(&source, u64::MAX), "max_bytes {max_bytes}");
         }
+    }
+
+    #[test]
+    fn no_page_is_stored_after_a_file_of_an_earlier_one_has_failed() {
+        let (disk, writer, region) = (SimulatedDisk::new(1), PageWriter::default(), StateRegion::new_full(1));
+        let storage = disk.open().unwrap();
+        disk.fail_after(0);
+        let pairs = read_pages(&create_state(), u64::MAX).remove(0).pairs;
+        assert!(writer.build_batch(region, pairs, &*storage.store).is_err());
+        let result = writer.build_batch(region, Vec::new(), &*storage.store);
+        assert!(matches!(result, Err(StorageError::Poisoned { .. })));
     }
 
     #[test]
